@@ -32,7 +32,7 @@ final class ClockFaults {
     void shiftBySeconds(ClusterMember member) {
         long offsetNs = random.nextLong(-MAX_SMALL_OFFSET_NS, MAX_SMALL_OFFSET_NS);
         if (member instanceof GatewayMember) {
-            simulation.allowClockError(Math.abs(offsetNs));
+            member.faults.recordClockOffset(offsetNs);
         } else {
             maxSmallOffsetNs = Math.max(maxSmallOffsetNs, Math.abs(offsetNs));
         }

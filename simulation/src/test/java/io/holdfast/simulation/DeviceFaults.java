@@ -5,6 +5,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.simulation.FaultHistory.StoredData;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -34,11 +35,15 @@ final class DeviceFaults {
     void fillDisk(ClusterMember member, long durationNs) {
         member.allowStop(StopCause.FULL_DISK);
         member.node.getDisk().setFull(true);
+        if (member instanceof GatewayMember gateway) {
+            // Held requests go to a preallocated file.
+            gateway.onDeviceFault(List.of(StoredData.RECORDS));
+        }
         scheduleRepair(member, durationNs, () -> member.node.getDisk().setFull(false));
     }
 
     void hangDisk(ClusterMember member, long durationNs) {
-        markFailure(member, durationNs);
+        timeline.markFault(member, durationNs);
         member.faults.recordNodeFault(durationNs);
         DiskFaults faults = member.node.getDisk().getFaults();
         DiskOperation[] operations = switch (random.nextInt(4)) {
@@ -60,27 +65,23 @@ final class DeviceFaults {
         DiskFaults faults = member.node.getDisk().getFaults();
         long failureCount = Draws.drawValue(random, List.of(1L, 3L, DiskFaults.PERSISTENT));
         faults.failOperations(failureCount, drawPathPrefix(member, operation), operation);
-        if (failureCount == DiskFaults.PERSISTENT && member instanceof GatewayMember gateway) {
-            timeline.markOutagesWithoutMajority(gateway, durationNs);
+        if (member instanceof GatewayMember gateway) {
+            gateway.onDeviceFault(List.of(StoredData.RECORDS, StoredData.HELD_REQUESTS));
+            if (failureCount == DiskFaults.PERSISTENT) {
+                timeline.markOutagesWithoutMajority(gateway, durationNs);
+            }
         }
         timeline.scheduleRepair(random.nextLong(Math.min(durationNs + 1, SECOND_NS)), member::startIfStopped);
         scheduleRepair(member, durationNs, faults::clearFailures);
     }
 
     private void scheduleRepair(ClusterMember member, long durationNs, Runnable repair) {
-        markFailure(member, 0);
+        timeline.markFault(member, 0);
         member.faults.recordNodeFault(durationNs);
         timeline.scheduleRepair(durationNs, () -> {
             repair.run();
             member.startIfStopped();
         });
-    }
-
-    private void markFailure(ClusterMember member, long outageNs) {
-        timeline.markFault(member, outageNs);
-        if (member instanceof GatewayMember gateway) {
-            gateway.onDeviceFault();
-        }
     }
 
     private String drawPathPrefix(ClusterMember member, DiskOperation... operations) {

@@ -7,6 +7,7 @@ import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.simulation.FaultHistory.StoredData;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -211,7 +212,12 @@ final class DiskDamage {
     }
 
     private void prepareDamage(FaultType type, FileDamage damage, ClusterMember member, long durationNs) {
-        recordDamage(type, member);
+        if (member instanceof GatewayMember) {
+            // What it loses depends on the file.
+            backups.remove(member);
+        } else {
+            recordDamage(type, member);
+        }
         if (!damage.isMediaError() || member instanceof GatewayMember || random.nextBoolean()) {
             timeline.stopMember(member, SimulatedNode::powerOff, durationNs);
         }
@@ -231,6 +237,22 @@ final class DiskDamage {
         if (path.startsWith(DataDirectory.IDENTITY_FILE)) {
             member.onIdentityDamaged();
         }
+        if (member instanceof GatewayMember) {
+            member.faults.recordDataLoss(listGatewayData(damage, path));
+        }
+    }
+
+    private static List<StoredData> listGatewayData(FileDamage damage, String path) {
+        if (path.startsWith("held/")) {
+            return List.of(StoredData.COPIES);
+        }
+        if (damage == FileDamage.DIRECTORY_REMOVAL) {
+            return List.of(StoredData.values());
+        }
+        if (path.startsWith(JOURNAL_PATH)) {
+            return List.of(StoredData.RECORDS, StoredData.HELD_REQUESTS);
+        }
+        return path.startsWith("held-reserve") ? List.of(StoredData.HELD_REQUESTS) : List.of();
     }
 
     private boolean hasRecovered(MatcherMember matcher, Damage damage) {

@@ -11,6 +11,10 @@ import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.simulation.FaultHistory.StoredData;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 
 /** A machine that runs a {@link GatewayNode}. */
 final class GatewayMember extends ClusterMember {
@@ -19,8 +23,10 @@ final class GatewayMember extends ClusterMember {
 
     private static final int RESERVE_BYTES = 64 * 1024;
 
+    /** What the process may have only in memory, because its disk was full or failed. */
+    private final Set<StoredData> unwrittenData = EnumSet.noneOf(StoredData.class);
+
     private GatewayNode gateway;
-    private boolean hasRunWithoutDisk;
     private long lastImpairedNs;
 
     GatewayMember(int index, ClusterPlan plan, Simulator simulator, RunReport report) {
@@ -31,15 +37,15 @@ final class GatewayMember extends ClusterMember {
         return gateway;
     }
 
-    /** A gateway goes on without its journal while the disk fails, so a crash then counts as the loss of that disk. */
-    void onDeviceFault() {
-        hasRunWithoutDisk = true;
+    /** A gateway goes on without its journal while the disk fails, so a crash then loses {@code data}. */
+    void onDeviceFault(List<StoredData> data) {
+        unwrittenData.addAll(data);
         lastImpairedNs = simulator.getNowNs();
     }
 
     @Override
     void onIteration() {
-        if (!hasRunWithoutDisk) {
+        if (!hasRunWithoutDisk()) {
             return;
         }
         long nowNs = simulator.getNowNs();
@@ -48,19 +54,21 @@ final class GatewayMember extends ClusterMember {
         if (wasPaused || !hasState(NodeState.READY) || disk.getFaults().isAnyActive() || disk.getUsableBytes() == 0) {
             lastImpairedNs = nowNs;
         }
-        hasRunWithoutDisk = nowNs - lastImpairedNs < JOURNAL_RECOVERY_NS;
+        if (nowNs - lastImpairedNs >= JOURNAL_RECOVERY_NS) {
+            unwrittenData.clear();
+        }
     }
 
     boolean hasRunWithoutDisk() {
-        return hasRunWithoutDisk;
+        return !unwrittenData.isEmpty();
     }
 
     @Override
     Agent createAgent(Environment environment) {
-        if (hasRunWithoutDisk) {
-            faults.recordDiskLoss();
+        faults.recordDataLoss(unwrittenData);
+        if (!node.getDisk().getFaults().isAnyActive()) {
+            unwrittenData.clear();
         }
-        hasRunWithoutDisk = node.getDisk().getFaults().isAnyActive();
         int maxBatchLength = Math.min(
                 Messages.MAX_BATCH_LENGTH,
                 plan.matcherOptions().logSizes().maxEntryLength() - Messages.LENGTH_PREFIX_SIZE);

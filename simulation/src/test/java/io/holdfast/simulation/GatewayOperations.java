@@ -35,9 +35,7 @@ final class GatewayOperations {
         boolean hasSpareGateway = isUsed()
                 && cluster.gateways.size() > 1
                 && simulation.load.sessions().useBackup();
-        // A broker that fails back to a retired address would log itself out for ever.
-        retiresGateway =
-                hasSpareGateway && simulation.load.sessions().failBackDelay().isZero();
+        retiresGateway = hasSpareGateway && random.nextInt(3) == 0;
         addsGateway = hasSpareGateway && !retiresGateway && random.nextBoolean();
     }
 
@@ -78,9 +76,10 @@ final class GatewayOperations {
     private void drainGateway() {
         GatewayMember gateway = Draws.drawValue(random, cluster.gateways);
         recordOperation("drain", gateway);
-        SimulatedOperator.setDraining(simulator, gateway, true, Draws.drawValue(random, RECONNECT_TIMEOUTS_S));
+        int timeoutS = Draws.drawValue(random, RECONNECT_TIMEOUTS_S);
+        SimulatedOperator.setDraining(simulator, gateway, true, timeoutS);
         long durationNs = random.nextLong(RETRY_INTERVAL_NS, 4 * RETRY_INTERVAL_NS);
-        gateway.faults.recordDrain(durationNs);
+        gateway.faults.recordDrain(durationNs, timeoutS, _ -> true);
         simulator.schedule(durationNs, () -> undoDrain(gateway));
     }
 
@@ -98,8 +97,9 @@ final class GatewayOperations {
                 Draws.drawValue(random, simulation.plan.config().sessions()).senderCompId();
         for (GatewayMember gateway : cluster.gateways) {
             recordOperation("move", gateway);
-            gateway.faults.recordDrain(0);
-            SimulatedOperator.moveSession(simulator, gateway, name, Draws.drawValue(random, RECONNECT_TIMEOUTS_S));
+            int timeoutS = Draws.drawValue(random, RECONNECT_TIMEOUTS_S);
+            gateway.faults.recordDrain(0, timeoutS, name::equals);
+            SimulatedOperator.moveSession(simulator, gateway, name, timeoutS);
         }
     }
 

@@ -2,7 +2,10 @@ package io.holdfast.simulation;
 
 import io.holdfast.loadgen.check.GatewayFaults;
 import io.holdfast.loadgen.history.Fault;
+import io.holdfast.simulation.FaultHistory.StoredData;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -12,8 +15,15 @@ import java.util.stream.Stream;
  * @param originNs the start of the run on the brokers' clock
  */
 record InjectedGatewayFaults(
-        GatewayMember gateway, GatewayMember otherGateway, List<MatcherMember> matchers, long originNs)
+        String sessionName,
+        GatewayMember gateway,
+        GatewayMember otherGateway,
+        List<MatcherMember> matchers,
+        long originNs)
         implements GatewayFaults {
+    /** A node that is linked to the gateway for this time must have all of its copies. */
+    private static final long COPY_TIMEOUT_NS = 300 * Durations.MILLISECOND_NS;
+
     @Override
     public boolean mayBeTargetOf(Fault fault) {
         return fault.name().equals(gateway.id.toString());
@@ -21,12 +31,38 @@ record InjectedGatewayFaults(
 
     @Override
     public boolean mayLoseDisk(Interval interval) {
-        return gateway.faults.hasLostDisk(toSimulatorTime(interval));
+        return gateway.faults.hasLostData(StoredData.RECORDS, toSimulatorTime(interval));
     }
 
     @Override
-    public boolean mayDeferCancels(Interval connection) {
-        return gateway.faults.hasDrain(toSimulatorTime(connection));
+    public boolean mayLoseHeldRequest(Interval writeInterval) {
+        Interval write = toSimulatorTime(writeInterval);
+        return gateway.faults.listLossTimesNs(StoredData.HELD_REQUESTS).stream()
+                .filter(lossNs -> lossNs >= write.startNs())
+                .anyMatch(lossNs -> streamCopyIntervals(write, lossNs)
+                        .allMatch(copy ->
+                                streamHolders(copy, Long.MAX_VALUE).findAny().isEmpty()));
+    }
+
+    @Override
+    public Optional<Interval> findReconnectDeadline(Interval connection) {
+        return gateway.faults.listDrains(sessionName, toSimulatorTime(connection)).stream()
+                .map(drain -> new Interval(
+                        originNs + drain.interval().startNs() + drain.reconnectTimeoutNs(),
+                        connection.endNs() + drain.reconnectTimeoutNs()))
+                .reduce((first, second) -> new Interval(
+                        Math.min(first.startNs(), second.startNs()), Math.max(first.endNs(), second.endNs())));
+    }
+
+    @Override
+    public long getMaxClockErrorNs(long endNs) {
+        return gateway.faults.getMaxClockErrorNs(toSimulatorTime(endNs));
+    }
+
+    @Override
+    public boolean mayLackLeader(Interval interval) {
+        return mayBeUnreachable(interval)
+                || matchers.stream().anyMatch(matcher -> !isReachable(matcher, toSimulatorTime(interval)));
     }
 
     @Override
@@ -38,22 +74,37 @@ record InjectedGatewayFaults(
     public boolean mayMissCopies(Interval writeInterval, Interval readInterval) {
         Interval write = toSimulatorTime(writeInterval);
         Interval read = toSimulatorTime(readInterval);
-        return Stream.<ClusterMember>concat(matchers.stream(), Stream.of(otherGateway))
-                .noneMatch(holder -> !holder.equals(gateway)
-                        && !holder.faults.hasNodeFault(write)
-                        && !holder.faults.hasLinkFault(gateway.faults, write)
-                        && !holder.faults.hasLostDisk(new Interval(write.startNs(), read.endNs()))
-                        && isReachable(holder, read));
+        return streamHolders(write, read.endNs()).noneMatch(holder -> isReachable(holder, read));
     }
 
     /** Returns whether a fault or a drain of the gateway overlaps {@code connection}. */
     boolean mayEndConnection(Interval connection, List<Fault> faults) {
         return gateway.faults.hasNodeFault(toSimulatorTime(connection))
-                || gateway.faults.hasDrain(toSimulatorTime(connection))
-                || faults.stream()
-                        .filter(this::mayBeTargetOf)
-                        .anyMatch(fault -> connection.overlaps(
-                                new Interval(fault.timeNs(), fault.timeNs() + fault.gatewayOutageNs())));
+                || !gateway.faults
+                        .listDrains(sessionName, toSimulatorTime(connection))
+                        .isEmpty()
+                || mayHaveFault(connection, faults);
+    }
+
+    /** Returns {@code write}, and each later interval before {@code endNs} in which the gateway could send its copies. */
+    private Stream<Interval> streamCopyIntervals(Interval write, long endNs) {
+        return Stream.concat(
+                Stream.of(write),
+                LongStream.iterate(
+                                write.endNs(),
+                                startNs -> startNs + COPY_TIMEOUT_NS < endNs,
+                                startNs -> startNs + COPY_TIMEOUT_NS)
+                        .mapToObj(startNs -> new Interval(startNs, startNs + COPY_TIMEOUT_NS))
+                        .filter(interval -> !gateway.faults.hasNodeFault(interval)));
+    }
+
+    /** Returns the nodes that must have stored the copies during {@code write}, and kept them until {@code endNs}. */
+    private Stream<ClusterMember> streamHolders(Interval write, long endNs) {
+        return Stream.<ClusterMember>concat(matchers.stream(), Stream.of(otherGateway))
+                .filter(holder -> !holder.equals(gateway)
+                        && !holder.faults.hasNodeFault(write)
+                        && !holder.faults.hasLinkFault(gateway.faults, write)
+                        && !holder.faults.hasLostData(StoredData.COPIES, new Interval(write.startNs(), endNs)));
     }
 
     private boolean isReachable(ClusterMember member, Interval interval) {

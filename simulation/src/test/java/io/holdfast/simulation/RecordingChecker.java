@@ -15,6 +15,7 @@ import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.simulation.FaultHistory.StoredData;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,7 @@ final class RecordingChecker {
 
     private InjectedGatewayFaults getGatewayFaults(String sessionName, int addressIndex) {
         return new InjectedGatewayFaults(
+                sessionName,
                 getGateway(sessionName, addressIndex),
                 getGateway(sessionName, 1 - addressIndex),
                 simulation.cluster.matchers,
@@ -131,9 +133,10 @@ final class RecordingChecker {
     }
 
     private void checkNumbering(SessionHistory history, long originNs) {
-        List<Long> diskLossTimesNs = getGateway(history.getProfile().name(), 0).faults.diskLossTimesNs.stream()
-                .map(timeNs -> originNs + timeNs)
-                .toList();
+        List<Long> diskLossTimesNs =
+                getGateway(history.getProfile().name(), 0).faults.listLossTimesNs(StoredData.RECORDS).stream()
+                        .map(timeNs -> originNs + timeNs)
+                        .toList();
         new ExactNumberingChecker(history, diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
     }
 

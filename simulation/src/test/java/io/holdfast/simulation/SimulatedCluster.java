@@ -7,6 +7,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.simulation.FaultHistory.StoredData;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -186,7 +187,9 @@ final class SimulatedCluster {
                 .anyMatch(matcher ->
                         matcher.toString().contains("on the original disk, or run `holdfast confirm-disks`"));
         if (isAdvised) {
-            if (matchers.stream().allMatch(matcher -> matcher.faults.diskLossTimesNs.isEmpty())) {
+            if (matchers.stream()
+                    .allMatch(matcher ->
+                            matcher.faults.listLossTimesNs(StoredData.RECORDS).isEmpty())) {
                 report.addFailure("confirm-disks is advised although no matcher lost data: " + matchers);
             }
             report.printTrace(() -> "the operator confirms the disks: " + matchers);

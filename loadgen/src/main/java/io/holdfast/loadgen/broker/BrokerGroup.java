@@ -87,7 +87,10 @@ final class BrokerGroup implements Agent {
                 setPhaseDuration(context.options.duration());
                 loadDriver.resetStatistics();
             }
-            case DRAIN -> misbehaviorDriver.stopMisbehavior(nowNs);
+            case DRAIN -> {
+                misbehaviorDriver.stopMisbehavior(nowNs);
+                sessions.forEach(BrokerSession::disableFailBack);
+            }
             case AUDIT -> audits.forEach(SessionAudit::startAudit);
             case LOGOUT -> sessions.forEach(session -> session.stopSession(nowNs));
             default -> {}

@@ -123,6 +123,11 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         setState(State.LOGGING_OUT, nowNs);
     }
 
+    /** A fail-back interrupts the audit's resend, which then starts again, for ever if the primary stays down. */
+    void disableFailBack() {
+        gateways.disableFailBack();
+    }
+
     /** Ends the session for good, with a Logout if it is logged on. */
     void stopSession(long nowNs) {
         isStopped = true;

@@ -9,7 +9,7 @@ final class GatewaySelector {
     private static final int PRIMARY = 0;
 
     private final InetSocketAddress[] addresses;
-    private final long failBackDelayNs;
+    private long failBackDelayNs;
     private int addressIndex = PRIMARY;
 
     GatewaySelector(BrokerEntry entry, SessionSettings settings) {
@@ -33,6 +33,10 @@ final class GatewaySelector {
     /** Returns true if a session that has been logged on for {@code activeNs} must return to its primary. */
     boolean isFailBackDue(long activeNs) {
         return addressIndex != PRIMARY && failBackDelayNs > 0 && activeNs >= failBackDelayNs;
+    }
+
+    void disableFailBack() {
+        failBackDelayNs = 0;
     }
 
     void selectNext() {

@@ -28,6 +28,8 @@ final class MessageRecorder {
     };
 
     private static final int CENTITICKS_PER_TICK = 100;
+    private static final List<String> MOVE_LOGOUT_PREFIXES =
+            List.of("The gateway is draining", "The session is moving");
 
     private final ClOrdIdFormat clOrdIdFormat;
     private final FieldSets fieldSets;
@@ -93,8 +95,13 @@ final class MessageRecorder {
                 event.setRangeEnd(toInt(message.getLong(Tags.END_SEQ_NO)));
             }
             case GAP_FILL -> event.setRangeEnd(toInt(message.getLong(Tags.NEW_SEQ_NO)));
+            case LOGOUT -> event.addFlag(isMoveLogout(message) ? Event.MOVE_LOGOUT : 0);
             default -> event.setCode((byte) message.getMsgType());
         }
+    }
+
+    private static boolean isMoveLogout(FixMessage logout) {
+        return MOVE_LOGOUT_PREFIXES.stream().anyMatch(logout.getString(Tags.TEXT)::startsWith);
     }
 
     private void recordApplicationFields(EventType type, FixMessage message, SessionHistory history) {

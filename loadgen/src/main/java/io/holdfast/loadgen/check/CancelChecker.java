@@ -2,10 +2,8 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
-import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
-import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import java.util.ArrayList;
@@ -29,7 +27,7 @@ final class CancelChecker {
     private final VenueEvents venueEvents;
     private final BitSet selfTradeCancels;
     private final Findings findings;
-    private final boolean hasGatewayOutage;
+    private final Disconnects disconnects;
 
     /** The event indexes of the mass cancels, by symbol. */
     private final Map<Short, NavigableSet<Integer>> sentMassCancels = new HashMap<>();
@@ -39,13 +37,10 @@ final class CancelChecker {
 
     private final List<OvertakenMassCancel> overtakenMassCancels = new ArrayList<>();
 
-    /** The last disconnect that a Logon followed, so that the broker has seen its cancels. */
-    private int lastRecoveredDisconnectIndex;
-
     /** Adds the event index of each cancel that only self-trade prevention can explain to {@code selfTradeCancels}. */
     CancelChecker(
             SessionHistory history,
-            List<Fault> faults,
+            Disconnects disconnects,
             GatewayRecords records,
             VenueEvents venueEvents,
             BitSet selfTradeCancels,
@@ -56,25 +51,13 @@ final class CancelChecker {
         this.venueEvents = venueEvents;
         this.selfTradeCancels = selfTradeCancels;
         this.findings = findings;
-        this.hasGatewayOutage = faults.stream().anyMatch(fault -> fault.gatewayOutageNs() > 0);
+        this.disconnects = disconnects;
         Event event = new Event();
-        int lastDisconnectIndex = 0;
-        long connectNs = Long.MIN_VALUE;
         for (int index = 0; index < history.getEventCount(); index++) {
-            EventType type = history.getEvent(index, event).getType();
-            if (type == EventType.MASS_CANCEL) {
+            if (history.getEvent(index, event).getType() == EventType.MASS_CANCEL) {
                 sentMassCancels
                         .computeIfAbsent(event.getSymbol(), _ -> new TreeSet<>())
                         .add(index);
-            } else if (type == EventType.CONNECTED) {
-                connectNs = event.getTimeNs();
-            } else if (type == EventType.LOGON) {
-                lastRecoveredDisconnectIndex = lastDisconnectIndex;
-            } else if (type == EventType.DISCONNECTED
-                    && event.getDisconnectReason() != DisconnectReason.LOGON_FAILED
-                    && !records.getFaultsAt(index).mayDeferCancels(new Interval(connectNs, event.getTimeNs()))) {
-
-                lastDisconnectIndex = index;
             }
         }
     }
@@ -92,14 +75,14 @@ final class CancelChecker {
     void checkUnsolicitedCancel(OrderState order, Event report) {
         findings.incrementCounter(Counter.UNSOLICITED_CANCELS);
         Interval lifetime = records.getInterval(order.lastRequestIndex, report.getIndex());
-        boolean mayHaveDisconnected = !records.isOneConnection(order.lastRequestIndex, report.getIndex())
-                || (hasGatewayOutage && records.getFaultsAt(report.getIndex()).mayBeUnreachable(lifetime));
+
         boolean isExpiry = report.getExecType() == Codes.EXPIRED;
         boolean hasCause = isExpiry
                 ? venueEvents.mayCloseDay(lifetime) && order.timeInForce == Codes.DAY
                 : venueEvents.mayCancelOrders(profile.firm(), lifetime)
                         || hasMassCancelBetween(order, report)
-                        || (isCancelledOnDisconnect(order) && mayHaveDisconnected);
+                        || (isCancelledOnDisconnect(order)
+                                && disconnects.mayCancelBetween(order.lastRequestIndex, report.getIndex()));
         if (!hasCause && !isExpiry && profile.selfTradePrevention()) {
             selfTradeCancels.set(report.getIndex());
         } else if (!hasCause) {
@@ -112,7 +95,7 @@ final class CancelChecker {
         if (acceptedMassCancels.get(order.symbol) > order.requestIndex
                 || overtakenMassCancels.stream().anyMatch(massCancel -> coversOrder(massCancel, order))) {
             findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a mass cancel");
-        } else if (isCancelledOnDisconnect(order) && order.acknowledgementIndex < lastRecoveredDisconnectIndex) {
+        } else if (isCancelledOnDisconnect(order) && disconnects.mustCancelAfter(order.acknowledgementIndex)) {
             findings.addViolation(ViolationKind.MISSING_CANCEL, () -> order + " after a disconnect");
         }
     }

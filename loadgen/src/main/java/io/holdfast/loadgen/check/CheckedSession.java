@@ -85,14 +85,16 @@ final class CheckedSession {
         GatewayRecords records = new GatewayRecords(history, options.gateways());
         ClOrdIdChains chains = new ClOrdIdChains(history, records, options.events());
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), records, options, findings);
+        Disconnects disconnects = new Disconnects(history, recording.faults(), records, options);
         OrderChecker orderChecker = new OrderChecker(
                 history,
                 recording.formatVersion() == 1,
                 chains,
                 new PendingRequests(history, records, chains),
-                new CancelChecker(history, recording.faults(), records, options.events(), selfTradeCancels, findings),
+                new CancelChecker(history, disconnects, records, options.events(), selfTradeCancels, findings),
                 findings);
-        TransactTimeChecker timeChecker = new TransactTimeChecker(history, recording, chains, options, findings);
+        TransactTimeChecker timeChecker =
+                new TransactTimeChecker(history, recording, records, chains, options, findings);
         Event report = new Event();
         for (int index : messages) {
             history.getEvent(index, report);

@@ -1,6 +1,8 @@
 package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Fault;
+import java.util.List;
+import java.util.Optional;
 
 /** What the injector of faults knows about one gateway, and brokers cannot observe. Times are on the brokers' clock. */
 public interface GatewayFaults {
@@ -35,8 +37,23 @@ public interface GatewayFaults {
         }
 
         @Override
-        public boolean mayDeferCancels(Interval connection) {
-            return false;
+        public boolean mayLoseHeldRequest(Interval writeInterval) {
+            return allowDiskLoss;
+        }
+
+        @Override
+        public Optional<Interval> findReconnectDeadline(Interval connection) {
+            return Optional.empty();
+        }
+
+        @Override
+        public long getMaxClockErrorNs(long endNs) {
+            return 0;
+        }
+
+        @Override
+        public boolean mayLackLeader(Interval interval) {
+            return true;
         }
 
         @Override
@@ -54,8 +71,25 @@ public interface GatewayFaults {
 
     boolean mayLoseDisk(Interval interval);
 
-    /** Returns whether a drain or a move, which defers cancel-on-disconnect, may have ended {@code connection}. */
-    boolean mayDeferCancels(Interval connection);
+    /** Returns whether one of {@code faults} may have hit the gateway during {@code interval}. */
+    default boolean mayHaveFault(Interval interval, List<Fault> faults) {
+        return faults.stream()
+                .filter(this::mayBeTargetOf)
+                .anyMatch(fault ->
+                        interval.overlaps(new Interval(fault.timeNs(), fault.timeNs() + fault.gatewayOutageNs())));
+    }
+
+    /** Returns whether every node that stored a request, which was held during {@code writeInterval}, may have lost it. */
+    boolean mayLoseHeldRequest(Interval writeInterval);
+
+    /** Returns when the reconnect timeout ends if a drain or a move ended {@code connection}; empty if none is known. */
+    Optional<Interval> findReconnectDeadline(Interval connection);
+
+    /** Returns the largest offset that was injected into the gateway's clock until {@code endNs}. */
+    long getMaxClockErrorNs(long endNs);
+
+    /** Returns whether a fault of any node may have delayed the gateway's commits during {@code interval}. */
+    boolean mayLackLeader(Interval interval);
 
     /** Returns whether the gateway may have been down or cut off from a matcher during {@code interval}. */
     boolean mayBeUnreachable(Interval interval);

@@ -18,7 +18,6 @@ import org.agrona.collections.Int2IntHashMap;
  * with a pending notice. All indexes are those of the session's events.
  */
 final class GatewayRecords {
-    private static final Interval END_OF_RUN = new Interval(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final SessionHistory history;
     private final GatewayFaults.Lookup gateways;
@@ -28,6 +27,9 @@ final class GatewayRecords {
 
     /** The first pending notice of each request, unless it arrived in a resend. */
     private final Int2IntHashMap noticeIndexes = new Int2IntHashMap(0);
+
+    /** The first pending notice or BusinessMessageReject of each request, unless it arrived in a resend. */
+    private final Int2IntHashMap localResponseIndexes = new Int2IntHashMap(0);
 
     GatewayRecords(SessionHistory history, GatewayFaults.Lookup gateways) {
         this.history = history;
@@ -39,10 +41,18 @@ final class GatewayRecords {
                 addressesByConnectIndex.put(index, (int) event.getCode());
             } else if (type == EventType.LOGON) {
                 logonIndexes.add(index);
-            } else if (event.isPendingNotice() && !event.hasFlag(Event.POSS_DUP)) {
-                noticeIndexes.putIfAbsent(event.getLink(), index);
+            } else if (isLocalResponse(event) && !event.hasFlag(Event.POSS_DUP)) {
+                localResponseIndexes.putIfAbsent(event.getLink(), index);
+                if (event.isPendingNotice()) {
+                    noticeIndexes.putIfAbsent(event.getLink(), index);
+                }
             }
         }
+    }
+
+    /** Returns whether a gateway may have sent {@code message} without a majority. */
+    static boolean isLocalResponse(Event message) {
+        return message.isPendingNotice() || message.getType() == EventType.BUSINESS_REJECT;
     }
 
     boolean isOneConnection(int firstIndex, int lastIndex) {
@@ -51,6 +61,10 @@ final class GatewayRecords {
 
     /** Returns whether a journal that has the request may have been lost, down or cut off before {@code reportIndex}. */
     boolean mayMissJournal(int requestIndex, int reportIndex) {
+        int responseIndex = localResponseIndexes.get(requestIndex);
+        if (responseIndex != 0 && responseIndex < reportIndex) {
+            return mayMissResponse(requestIndex, reportIndex);
+        }
         Interval interval = getInterval(requestIndex, reportIndex);
         Collection<Integer> addresses = listAddresses(requestIndex, reportIndex);
         return !isOneConnection(requestIndex, reportIndex)
@@ -58,6 +72,31 @@ final class GatewayRecords {
                         .map(this::getFaults)
                         .anyMatch(faults -> faults.mayLoseDisk(interval)
                                 || (addresses.size() > 1 && faults.mayBeUnreachable(interval)));
+    }
+
+    /**
+     * Returns whether the request's first notice or BusinessMessageReject may have been uncommitted at the next Logon, and
+     * that Logon is not after {@code reportIndex}.
+     */
+    boolean mayMissResponse(int requestIndex, int reportIndex) {
+        int responseIndex = localResponseIndexes.get(requestIndex);
+        Integer logonIndex = logonIndexes.higher(responseIndex);
+        if (responseIndex == 0 || logonIndex == null || logonIndex > reportIndex) {
+            return false;
+        }
+        GatewayFaults faults = getFaultsAt(responseIndex);
+        Interval interval = getInterval(requestIndex, logonIndex);
+        return faults.mayLoseDisk(interval)
+                || (listAddresses(responseIndex, logonIndex).size() > 1 && faults.mayBeUnreachable(interval));
+    }
+
+    /** Returns the largest clock error of the gateways that the session used between two events. */
+    long getMaxClockErrorNs(int firstIndex, int lastIndex) {
+        long endNs = history.getEvent(lastIndex, event).getTimeNs();
+        return listAddresses(firstIndex, lastIndex).stream()
+                .mapToLong(address -> getFaults(address).getMaxClockErrorNs(endNs))
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether all copies of the request may have been unreachable at the session's next Logon. */
@@ -79,14 +118,9 @@ final class GatewayRecords {
 
     /** Returns whether every disk with a copy of the request may have been lost. */
     boolean mayLoseAllCopies(int requestIndex) {
-        int lastIndex = history.getEventCount() - 1;
+        // A notice that arrived only in a resend was committed, and so was its request.
         int noticeIndex = noticeIndexes.get(requestIndex);
-        Interval interval = getInterval(requestIndex, lastIndex);
-        if (noticeIndex == 0) {
-            return listAddresses(requestIndex, lastIndex).stream()
-                    .anyMatch(address -> getFaults(address).mayLoseDisk(interval));
-        }
-        return getFaultsAt(noticeIndex).mayLoseDisk(interval) && mayMissCopies(requestIndex, noticeIndex, END_OF_RUN);
+        return noticeIndex != 0 && getFaultsAt(noticeIndex).mayLoseHeldRequest(getInterval(requestIndex, noticeIndex));
     }
 
     private boolean mayMissCopies(int requestIndex, int noticeIndex, Interval readInterval) {

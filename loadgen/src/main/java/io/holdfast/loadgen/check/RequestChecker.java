@@ -97,7 +97,7 @@ final class RequestChecker {
     private void checkPendingNotice(Event notice) {
         findings.incrementCounter(Counter.PENDING_NOTICES);
         Outcome outcome = outcomes[request.getIndex()];
-        boolean isResendOfRefusal = outcome == Outcome.BUSINESS_REJECTED && request.hasFlag(Event.POSS_DUP);
+        boolean isResendOfRefusal = outcome == Outcome.BUSINESS_REJECTED && mayBeAskedForAgain(notice);
         if (outcome != Outcome.UNANSWERED && !isResendOfRefusal) {
             findings.addViolation(ViolationKind.WRONG_PENDING_NOTICE, notice, "follows the outcome of " + request);
         }
@@ -109,9 +109,11 @@ final class RequestChecker {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
             if (type == EventType.CANCEL) {
                 findings.addViolation(ViolationKind.FALSE_BUSINESS_REJECT, response, "gives up on " + request);
+            } else if (request.getIndex() < lastAnsweredIndex && !mayFollowLaterOutcomes(response)) {
+                findings.addViolation(
+                        ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
             }
-        } else if (type != EventType.MASS_CANCEL && type != EventType.MASS_STATUS) {
-            // A mass request runs in steps, so later requests may overtake its answer.
+        } else {
             checkOrderOfOutcome(response, outcome);
         }
     }
@@ -120,7 +122,8 @@ final class RequestChecker {
         int index = request.getIndex();
         boolean isExecution = outcome == Outcome.ACCEPTED
                 && (response.getExecType() == Codes.NEW || response.getExecType() == Codes.REPLACED);
-        if (index < lastAnsweredIndex) {
+        // A mass status request runs in steps, so later requests may overtake its answer.
+        if (index < lastAnsweredIndex && request.getType() != EventType.MASS_STATUS) {
             if (isExecution || !mayFollowLaterOutcomes(response)) {
                 findings.addViolation(
                         ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
@@ -161,12 +164,16 @@ final class RequestChecker {
             // A query gets the BusinessMessageReject even if a matcher has seen it, so its answer may still follow.
             return;
         }
-        // A gateway that takes over asks for a request whose BusinessMessageReject never reached the log.
         boolean hasExecuted = type.isOrderRequest() && (first == Outcome.ACCEPTED || outcome == Outcome.ACCEPTED);
-        if (hasExecuted || !request.hasFlag(Event.POSS_DUP)) {
+        if (hasExecuted || first != Outcome.BUSINESS_REJECTED || !mayBeAskedForAgain(response)) {
             findings.addViolation(
                     ViolationKind.FALSE_BUSINESS_REJECT, response, request + " was " + first + " and " + outcome);
         }
+    }
+
+    /** A gateway that takes over asks for a request whose BusinessMessageReject never reached the log. */
+    private boolean mayBeAskedForAgain(Event response) {
+        return request.hasFlag(Event.POSS_DUP) && records.mayMissResponse(request.getIndex(), response.getIndex());
     }
 
     private void checkOutcomeExists() {

@@ -5,6 +5,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
@@ -43,6 +44,14 @@ final class SequenceChecker {
 
     /** The event indexes of the moves, the resets, and the connections after a lost disk. */
     private final NavigableSet<Integer> takeoverIndexes = new TreeSet<>();
+
+    private final NavigableSet<Integer> logonIndexes = new TreeSet<>();
+
+    /** The event indexes of the Logons that followed a move or a lost disk. */
+    private final BitSet takeoverLogonIndexes = new BitSet();
+
+    /** The event indexes of the messages that a resend has delivered, which proves that they are committed. */
+    private final BitSet resentIndexes = new BitSet();
 
     SequenceChecker(SessionHistory history, CheckOptions options, Findings findings) {
         this.history = history;
@@ -85,7 +94,7 @@ final class SequenceChecker {
                 address = event.getCode();
                 connectNs = event.getTimeNs();
             }
-            case LOGON -> loggedOnConnectNs = connectNs;
+            case LOGON -> recordLogon();
             case DISCONNECTED -> countDisconnect();
             case SENT_RESEND_REQUEST -> {
                 if (event.getCode() != 0) {
@@ -101,6 +110,21 @@ final class SequenceChecker {
             }
             default -> {}
         }
+    }
+
+    private void recordLogon() {
+        loggedOnConnectNs = connectNs;
+        takeoverLogonIndexes.set(
+                event.getIndex(), !logonIndexes.isEmpty() && takeoverIndexes.higher(logonIndexes.last()) != null);
+        logonIndexes.add(event.getIndex());
+    }
+
+    /** A Logon at the same gateway, with an intact disk, follows the commit of all that the gateway has sent. */
+    private boolean mayBeUncommitted(Event localResponse) {
+        Integer logonIndex = logonIndexes.higher(localResponse.getIndex());
+        return logonIndex != null
+                && takeoverLogonIndexes.get(logonIndex)
+                && !resentIndexes.get(localResponse.getIndex());
     }
 
     private boolean mayHaveLostDisk() {
@@ -182,6 +206,9 @@ final class SequenceChecker {
             } else {
                 acceptOriginal(seqNum < gapFillEnd);
             }
+            if (event.getType().isReceivedApplicationMessage() && event.hasFlag(Event.POSS_DUP)) {
+                resentIndexes.set(original.getIndex());
+            }
             nextSeqNum = Math.max(nextSeqNum, Math.max(seqNum + 1, gapFillEnd));
         }
         sortKeyCount = 0;
@@ -257,9 +284,8 @@ final class SequenceChecker {
     private void checkGapFilledMessages(LongHashSet repeatedIdentities) {
         for (int position = 0; position < gapFilledMessages.size(); position++) {
             history.getEvent(gapFilledMessages.getInt(position), event);
-            boolean isLocal = event.isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT;
-            boolean isTakenOver = isLocal
-                    ? hasTakeoverBetween(event, history.getEventCount())
+            boolean isTakenOver = GatewayRecords.isLocalResponse(event)
+                    ? mayBeUncommitted(event)
                     : repeatedIdentities.contains(getIdentity());
             if (!isTakenOver && !options.events().mayReclaimReports(getEarliestCreationNs())) {
                 findings.addViolation(ViolationKind.REPORT_GAP_FILLED, event, "a gap fill covers its number");

@@ -11,6 +11,7 @@ final class TransactTimeChecker {
     private static final long MILLISECOND_NS = 1_000_000;
 
     private final SessionHistory history;
+    private final GatewayRecords records;
     private final ClOrdIdChains chains;
     private final CheckOptions options;
     private final Findings findings;
@@ -21,10 +22,12 @@ final class TransactTimeChecker {
     TransactTimeChecker(
             SessionHistory history,
             Recording recording,
+            GatewayRecords records,
             ClOrdIdChains chains,
             CheckOptions options,
             Findings findings) {
         this.history = history;
+        this.records = records;
         this.chains = chains;
         this.options = options;
         this.findings = findings;
@@ -47,7 +50,10 @@ final class TransactTimeChecker {
         long sentNs = history.getEvent(Math.max(report.getLink(), report.getClOrdId()), event)
                 .getTimeNs();
         long errorNs = timeNs < sentNs ? timeNs - sentNs : Math.max(0, timeNs - report.getTimeNs());
-        if (Math.abs(errorNs) > options.maxClockError().toNanos()) {
+        // Only a pending notice has the time of a gateway.
+        long gatewayErrorNs =
+                report.isPendingNotice() ? records.getMaxClockErrorNs(report.getLink(), report.getIndex()) : 0;
+        if (Math.abs(errorNs) > options.maxClockError().toNanos() + gatewayErrorNs) {
             findings.addViolation(
                     ViolationKind.WRONG_TRANSACT_TIME, report, "off by " + errorNs / MILLISECOND_NS + " ms");
         }

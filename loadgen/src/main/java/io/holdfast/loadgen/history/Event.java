@@ -35,6 +35,9 @@ public final class Event {
     /** A cancel or replace that is sent with OrderID(37) in place of its OrigClOrdID(41). */
     public static final int BY_ORDER_ID = 1 << 6;
 
+    /** A received Logout whose Text(58) announces a drain or a move. */
+    public static final int MOVE_LOGOUT = 1 << 7;
+
     private static final EventType[] TYPES = EventType.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 

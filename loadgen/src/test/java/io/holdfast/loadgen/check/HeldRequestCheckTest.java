@@ -170,6 +170,55 @@ class HeldRequestCheckTest {
                 .isEqualTo(addressIndex == PRIMARY ? Set.of() : Set.of(ViolationKind.ILLEGAL_REPEAT));
     }
 
+    @Test
+    void reportsRefusedClOrdIdThatLeadsNowhereIfALogonAtItsGatewayPrecededTheMove() {
+        Event replace = sendRequest(EventType.REPLACE, order.getIndex());
+        receiveResponse(EventType.BUSINESS_REJECT, replace);
+        logOn(PRIMARY);
+        logOn(BACKUP);
+        receiveCancelReject(
+                sendRequest(EventType.CANCEL, replace.getIndex()), Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.ORDER_LOST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PRIMARY, BACKUP})
+    void acceptsSecondRefusalOfResentRequestOnlyAfterMove(int addressIndex) {
+        Event replace = sendRequest(EventType.REPLACE, order.getIndex());
+        receiveResponse(EventType.BUSINESS_REJECT, replace);
+        logOn(addressIndex);
+        replace.addFlag(Event.POSS_DUP);
+        receiveCancelReject(replace, Codes.NEW, OTHER_REASON);
+
+        assertThat(findViolations())
+                .isEqualTo(addressIndex == BACKUP ? Set.of() : Set.of(ViolationKind.FALSE_BUSINESS_REJECT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PRIMARY, BACKUP})
+    void acceptsGapFilledRefusalOnlyIfTheNextLogonIsAMove(int addressIndex) {
+        Event reject = receiveResponse(EventType.BUSINESS_REJECT, sendRequest(EventType.REPLACE, order.getIndex()));
+        logOn(addressIndex);
+        logOn(BACKUP);
+        Event gapFill = appendEvent(EventType.GAP_FILL);
+        gapFill.addFlag(Event.POSS_DUP);
+        gapFill.setSeqNum(reject.getSeqNum());
+        gapFill.setRangeEnd(reject.getSeqNum() + 1);
+
+        assertThat(findViolations())
+                .isEqualTo(addressIndex == BACKUP ? Set.of() : Set.of(ViolationKind.REPORT_GAP_FILLED));
+    }
+
+    @Test
+    void reportsOvertakenMassCancel() {
+        Event massCancel = sendRequest(EventType.MASS_CANCEL, 0);
+        receiveReport(sendRequest(EventType.CANCEL, order.getIndex()), Codes.CANCELED);
+        receiveResponse(EventType.MASS_CANCEL_REPORT, massCancel);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.REQUEST_OUT_OF_ORDER);
+    }
+
     private void overtakeCancel(int addressIndex) {
         Event cancel = holdCancel();
         logOn(addressIndex);

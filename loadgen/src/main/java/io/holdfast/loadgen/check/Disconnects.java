@@ -1,0 +1,123 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.history.DisconnectReason;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.Fault;
+import io.holdfast.loadgen.history.SessionHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Decides which disconnects of one session may have fired cancel-on-disconnect, and which must have. */
+final class Disconnects {
+    private record Disconnect(int index, DisconnectReason reason, Interval connection, boolean hasMoveLogout) {}
+
+    private final List<Fault> faults;
+    private final GatewayRecords records;
+    private final long maxClockErrorNs;
+    private final boolean hasGatewayOutage;
+    private final NavigableSet<Integer> possibleCauseIndexes = new TreeSet<>();
+
+    /** The last disconnect that must have fired and that a Logon followed, so that the broker has seen its cancels. */
+    private int lastCertainCauseIndex;
+
+    Disconnects(SessionHistory history, List<Fault> faults, GatewayRecords records, CheckOptions options) {
+        this.faults = faults;
+        this.records = records;
+        this.maxClockErrorNs = options.maxClockError().toNanos();
+        this.hasGatewayOutage = faults.stream().anyMatch(fault -> fault.gatewayOutageNs() > 0);
+        List<Disconnect> disconnectsSinceLogon = new ArrayList<>();
+        Event event = new Event();
+        long connectNs = 0;
+        boolean isConnected = false;
+        boolean hasMoveLogout = false;
+        for (int index = 0; index < history.getEventCount(); index++) {
+            switch (history.getEvent(index, event).getType()) {
+                case CONNECTED -> {
+                    connectNs = event.getTimeNs();
+                    isConnected = true;
+                    hasMoveLogout = false;
+                }
+                case LOGOUT -> hasMoveLogout = event.hasFlag(Event.MOVE_LOGOUT);
+                case DISCONNECTED -> {
+                    if (isConnected) {
+                        Interval connection = new Interval(connectNs, event.getTimeNs());
+                        disconnectsSinceLogon.add(
+                                new Disconnect(index, event.getDisconnectReason(), connection, hasMoveLogout));
+                    }
+                    isConnected = false;
+                }
+                case LOGON -> {
+                    Interval logon = new Interval(connectNs, event.getTimeNs());
+                    disconnectsSinceLogon.forEach(disconnect -> classifyDisconnect(disconnect, logon));
+                    disconnectsSinceLogon.clear();
+                }
+                default -> {}
+            }
+        }
+    }
+
+    /** Returns whether cancel-on-disconnect may have fired between two events. */
+    boolean mayCancelBetween(int firstIndex, int lastIndex) {
+        return !possibleCauseIndexes.subSet(firstIndex, lastIndex).isEmpty()
+                || mayLoseGateway(records.getFaultsAt(lastIndex), records.getInterval(firstIndex, lastIndex));
+    }
+
+    boolean mustCancelAfter(int index) {
+        return index < lastCertainCauseIndex;
+    }
+
+    private void classifyDisconnect(Disconnect disconnect, Interval nextLogon) {
+        GatewayFaults gateway = records.getFaultsAt(disconnect.index());
+        if (mayCancel(disconnect, gateway, nextLogon)) {
+            possibleCauseIndexes.add(disconnect.index());
+        }
+        if (mustCancel(disconnect, gateway, nextLogon)) {
+            lastCertainCauseIndex = disconnect.index();
+        }
+    }
+
+    private boolean mayCancel(Disconnect disconnect, GatewayFaults gateway, Interval nextLogon) {
+        Interval connection = disconnect.connection();
+        if (disconnect.reason() == DisconnectReason.LOGON_FAILED) {
+            // Only a fault can keep the reply to an accepted Logon from the broker.
+            return gateway.mayBeUnreachable(connection) || gateway.mayHaveFault(connection, faults);
+        }
+        return !disconnect.hasMoveLogout()
+                || mayLoseGateway(gateway, connection)
+                || gateway.findReconnectDeadline(connection)
+                        .map(deadline -> deadline.startNs() <= nextLogon.endNs() + maxClockErrorNs)
+                        .orElse(true);
+    }
+
+    private boolean mustCancel(Disconnect disconnect, GatewayFaults gateway, Interval nextLogon) {
+        DisconnectReason reason = disconnect.reason();
+        if (reason == DisconnectReason.LOGON_FAILED) {
+            return false;
+        }
+        // A gateway that cannot hear the broker keeps the connection, and may still end it for a drain.
+        long disconnectNs = disconnect.connection().endNs();
+        long endNs = gateway.mayHaveFault(new Interval(disconnectNs, disconnectNs), faults)
+                ? nextLogon.endNs()
+                : disconnectNs;
+        Optional<Interval> deadline = gateway.findReconnectDeadline(
+                new Interval(disconnect.connection().startNs(), endNs));
+        boolean hasOtherLogout = !disconnect.hasMoveLogout()
+                && (reason == DisconnectReason.LOGOUT_BY_VENUE || reason == DisconnectReason.LOGOUT_BY_BROKER);
+        if (deadline.isEmpty() || hasOtherLogout) {
+            return !disconnect.hasMoveLogout();
+        }
+        // The timeout runs in the log, so it is longer by the time for which nothing can be committed.
+        Interval absence = new Interval(disconnectNs, nextLogon.startNs());
+        long deadlineNs = deadline.get().endNs();
+        return deadlineNs <= absence.startNs()
+                || (deadlineNs + maxClockErrorNs < absence.endNs() && !gateway.mayLackLeader(absence));
+    }
+
+    private boolean mayLoseGateway(GatewayFaults gateway, Interval interval) {
+        return hasGatewayOutage && gateway.mayBeUnreachable(interval);
+    }
+}
