@@ -95,6 +95,22 @@ class CopyHolderScenarioTest {
         assertOrderIsCancelled();
     }
 
+    @Test
+    void copiesToAnotherGatewayIfNeitherAMatcherNorANeighbourRuns() {
+        startVenue(0);
+        backup.kill();
+        stopMatchers();
+        cluster.gateways.get(2).node.start();
+        simulator.runFor(SECOND_NS);
+        holdCancel();
+        primary.pause();
+        backup.start();
+
+        moveToBackup();
+
+        assertOrderIsCancelled();
+    }
+
     private void startVenue(int primaryIndex) {
         startVenue(primaryIndex, (primaryIndex + 1) % cluster.gateways.size());
     }

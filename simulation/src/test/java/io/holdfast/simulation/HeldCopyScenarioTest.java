@@ -109,6 +109,52 @@ class HeldCopyScenarioTest {
         waitUntilRestingOrderCount(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesAnyBacklogToANodeThatStartsLater(boolean isGatewayRestarted) {
+        holdCancel(0);
+        for (int index = 0; index < 12_000; index++) {
+            broker.sendMessage("F", "11=U" + index + "|41=UNKNOWN|55=SYM0|54=1");
+        }
+        broker.sendMessage("F", "11=C1|41=O1|55=SYM0|54=1");
+        cluster.waitUntil("the last notice", () -> {
+            simulator.runFor(SECOND_NS);
+            return !broker.listMessages("11=C1").isEmpty();
+        });
+        broker.disconnect();
+        if (isGatewayRestarted) {
+            origin.kill();
+            origin.start();
+        }
+        startNode(3);
+        simulator.runFor(3 * SECOND_NS);
+        origin.powerOff();
+
+        startOtherNodes();
+
+        waitUntilRestingOrderCount(1);
+    }
+
+    @Test
+    void copiesNoRefusalThatWouldOvertakeTheCancelOfAClosedConnection() {
+        broker.sendMessage("F", "11=C0|41=O0|55=SYM0|54=1");
+        broker.sendMessage("G", "11=R|41=O1|55=SYM0|54=1|38=5|40=2|44=5");
+        simulator.runFor(100 * MILLISECOND_NS);
+        broker.closeConnection();
+        simulator.runFor(2 * SECOND_NS);
+        origin.kill();
+        origin.start();
+        startNode(3);
+        simulator.runFor(SECOND_NS);
+        origin.pause();
+        startOtherNodes();
+        simulator.runFor(15 * SECOND_NS);
+
+        origin.resume();
+
+        waitUntilRestingOrderCount(2);
+    }
+
     @Test
     void appliesTheCopiesBehindADamagedOneBeforeTheLogonReply() {
         SimulatedNode holder = startNode(3);

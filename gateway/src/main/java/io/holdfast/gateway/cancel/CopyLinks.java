@@ -50,7 +50,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
 
     private List<NodeId> holderGateways = List.of();
 
-    /** The links to the gateways that get no copies. */
+    /** The links to the gateways that get copies only if no other node stores them. */
     private final List<Link> otherLinks = new ArrayList<>();
 
     private long damageWaitStartNs;
@@ -116,9 +116,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     @Override
     public void onLinkOpened(Link link) {
         poller.addLink(link);
-        if (link.getPeer().kind() == NodeId.Kind.MATCHER || holderGateways.contains(link.getPeer())) {
-            sender.addLink(link);
-        } else {
+        boolean isFallback = link.getPeer().kind() != NodeId.Kind.MATCHER && !holderGateways.contains(link.getPeer());
+        sender.addLink(link, isFallback);
+        if (isFallback) {
             otherLinks.add(link);
         }
     }

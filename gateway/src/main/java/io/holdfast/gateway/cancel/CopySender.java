@@ -33,6 +33,7 @@ public final class CopySender {
 
     private final RecordStream records;
     private final HeldReserve reserve;
+    private final CopyBacklog backlog;
     private final long incarnation;
     private final List<Holder> holders = new ArrayList<>();
     private final ArrayDeque<Batch> unconfirmedBatches = new ArrayDeque<>();
@@ -62,15 +63,35 @@ public final class CopySender {
         private long sentPosition;
         private long storedPosition;
 
+        /** The end of the last batch that it may have missed, whatever later ones it confirms. */
+        private long skippedPosition;
+
         /** It has timed out, and is not waited for until it answers again. */
         private boolean isLate;
 
-        Holder(Link link) {
+        /** It gets copies only while every other holder is late or has no link. */
+        private final boolean isFallback;
+
+        private long backlogBatchId;
+        private long backlogSentNs;
+        private boolean hasAnsweredSinceBacklog;
+
+        Holder(Link link, boolean isFallback, long skippedPosition) {
+            this.skippedPosition = skippedPosition;
+            this.isFallback = isFallback;
             this.link = link;
         }
 
+        boolean hasStored(Batch batch) {
+            return skippedPosition <= batch.startPosition() && storedPosition >= batch.endPosition();
+        }
+
+        boolean isResponsive() {
+            return link.isOpen() && !isLate;
+        }
+
         boolean isAwaited(Batch batch) {
-            return link.isOpen() && !isLate && storedPosition < Math.min(sentPosition, batch.endPosition());
+            return isResponsive() && storedPosition < Math.min(sentPosition, batch.endPosition());
         }
     }
 
@@ -78,6 +99,7 @@ public final class CopySender {
     public CopySender(RecordStream records, HeldReserve reserve, long incarnation, long nowNs) {
         this.records = records;
         this.reserve = reserve;
+        backlog = new CopyBacklog(records);
         this.incarnation = incarnation;
         sentNs = nowNs;
     }
@@ -95,10 +117,11 @@ public final class CopySender {
         updateReleaseLimit();
     }
 
-    public void addLink(Link link) {
-        holders.removeIf(holder -> !holder.link.isOpen());
-        holders.add(new Holder(link));
-        if (!retained.isEmpty()) {
+    /** A fallback link may be added again, as either kind. */
+    void addLink(Link link, boolean isFallback) {
+        holders.removeIf(holder -> !holder.link.isOpen() || holder.link.equals(link));
+        holders.add(new Holder(link, isFallback, endPosition));
+        if (!isFallback && !retained.isEmpty()) {
             Messages.splitItems(new UnsafeBuffer(retained.getBuffer(), retained.getHeadOffset(), retained.getSize()))
                     .forEach(sent -> link.offer(sent, 0, sent.capacity()));
         }
@@ -112,8 +135,14 @@ public final class CopySender {
         }
         reserve.doWork(nowNs);
         while (!unconfirmedBatches.isEmpty() && confirmBatch(unconfirmedBatches.element(), nowNs)) {
-            unconfirmedBatches.remove();
+            Batch batch = unconfirmedBatches.remove();
+            if (holders.stream().noneMatch(holder -> holder.hasStored(batch))) {
+                backlog.addRange(batch.startPosition(), batch.endPosition());
+            }
             updateReleaseLimit();
+        }
+        if (!hasLeader) {
+            sendBacklog(nowNs);
         }
     }
 
@@ -137,7 +166,12 @@ public final class CopySender {
     void onStored(Link link, long storedPosition) {
         for (Holder holder : holders) {
             if (holder.link.equals(link)) {
-                holder.storedPosition = storedPosition;
+                if (CopyBacklog.isBatchId(storedPosition)) {
+                    backlog.onStored(storedPosition);
+                } else {
+                    holder.storedPosition = storedPosition;
+                }
+                holder.hasAnsweredSinceBacklog = true;
                 holder.isLate = false;
             }
         }
@@ -146,15 +180,16 @@ public final class CopySender {
     private void sendCopies(long nowNs) {
         sentNs = nowNs;
         announcedPosition = records.getCommittedPosition();
-        copies.wrapAndApplyHeader(message, 0, header)
-                .incarnation(incarnation)
-                .endPosition(endPosition)
-                .committedPosition(announcedPosition)
-                .hasLeader(Messages.toFlag(hasLeader))
-                .putRequests(unsent.getBuffer(), unsent.getHeadOffset(), unsent.getSize());
+        encodeCopies(unsent, endPosition);
+        boolean needsFallback = needsFallback();
         for (Holder holder : holders) {
-            if (holder.link.offer(message, 0, copies.limit()) && !unsent.isEmpty()) {
+            boolean isSent = (needsFallback || !holder.isFallback) && holder.link.offer(message, 0, copies.limit());
+            if (isSent && !unsent.isEmpty()) {
                 holder.sentPosition = endPosition;
+            }
+            // A holder whose disk is far behind drops a batch without an answer.
+            if (!isSent || holder.isLate) {
+                holder.skippedPosition = endPosition;
             }
         }
         if (!unsent.isEmpty()) {
@@ -171,6 +206,42 @@ public final class CopySender {
             isRetaining = announcedPosition >= endPosition;
             retained.consumeTo(retained.getTail());
         }
+    }
+
+    /** A holder confirms only the last of the batches that it writes together, so any other answer may call for a repeat. */
+    private void sendBacklog(long nowNs) {
+        ByteQueue requests = backlog.readBatch();
+        if (requests.isEmpty()) {
+            return;
+        }
+        boolean needsFallback = needsFallback();
+        for (Holder holder : holders) {
+            boolean isDue = holder.backlogBatchId != backlog.getBatchId()
+                    || (holder.hasAnsweredSinceBacklog && nowNs - holder.backlogSentNs >= STORE_TIMEOUT_NS);
+            if (isDue && holder.isResponsive() && (needsFallback || !holder.isFallback)) {
+                encodeCopies(requests, backlog.getBatchId());
+                if (holder.link.offer(message, 0, copies.limit())) {
+                    holder.backlogBatchId = backlog.getBatchId();
+                    holder.backlogSentNs = nowNs;
+                    holder.hasAnsweredSinceBacklog = false;
+                }
+            } else if (!isDue && nowNs - holder.backlogSentNs >= STORE_TIMEOUT_NS) {
+                holder.isLate = true;
+            }
+        }
+    }
+
+    private boolean needsFallback() {
+        return holders.stream().noneMatch(holder -> !holder.isFallback && holder.isResponsive());
+    }
+
+    private void encodeCopies(ByteQueue requests, long batchEndPosition) {
+        copies.wrapAndApplyHeader(message, 0, header)
+                .incarnation(incarnation)
+                .endPosition(batchEndPosition)
+                .committedPosition(announcedPosition)
+                .hasLeader(Messages.toFlag(hasLeader))
+                .putRequests(requests.getBuffer(), requests.getHeadOffset(), requests.getSize());
     }
 
     private boolean confirmBatch(Batch batch, long nowNs) {

@@ -35,6 +35,10 @@ final class Journal {
     private final WriteTask write = new WriteTask();
     private final Worker readWorker;
     private JournalReader reader;
+
+    /** A second position in the same chunks, for the held requests that have no copy. */
+    private JournalReader copyReader;
+
     private long durableMark;
     private long durablePosition;
     private long endOffset;
@@ -50,6 +54,8 @@ final class Journal {
         write.isFileDamaged = recovered.damagePosition() != JournalContent.INTACT;
         readWorker = environment.createWorker("journal-reader");
         reader = new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
+        copyReader =
+                new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
         durableMark = recovered.mark();
         durablePosition = recovered.endPosition();
         endOffset = recovered.endOffset();
@@ -97,6 +103,7 @@ final class Journal {
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
         if (!hasChunks()) {
             reader = new JournalReader(file, readWorker, streamPosition, Map.of());
+            copyReader = new JournalReader(file, readWorker, streamPosition, Map.of());
         }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
@@ -108,7 +115,7 @@ final class Journal {
 
     /** Drops every chunk, unless one is being read. The caller has seen all of them committed. */
     void clear() {
-        if (!reader.isRunning()) {
+        if (!reader.isRunning() && !copyReader.isRunning()) {
             write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
         }
     }
@@ -116,6 +123,11 @@ final class Journal {
     /** Returns the entries from {@code streamPosition} that have been read so far. Positions must not fall. */
     ByteQueue readEntries(long streamPosition) {
         return reader.readEntries(streamPosition, endOffset);
+    }
+
+    /** Like {@link #readEntries}, with a position of its own. */
+    ByteQueue readEntriesToCopy(long streamPosition) {
+        return copyReader.readEntries(streamPosition, endOffset);
     }
 
     private final class WriteTask {

@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.JournalMarkEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,6 +157,19 @@ public final class RecordStream {
             transmitPosition = endPosition;
         }
         return true;
+    }
+
+    /** Returns the uncommitted entry that starts at {@code position}, or null until it is read. Positions must not fall. */
+    public @Nullable DirectBuffer readEntry(long position) {
+        ByteQueue source = position >= unreleased.getHead() ? unreleased : journal.readEntriesToCopy(position);
+        if (source.isEmpty()) {
+            return null;
+        }
+        int offset = source.getOffset(position);
+        return new UnsafeBuffer(
+                source.getBuffer(),
+                offset + LENGTH_PREFIX_SIZE,
+                source.getBuffer().getInt(offset));
     }
 
     /** Tells whether all entries before the journal's damage are committed, and those after it await {@link #passDamage}. */
