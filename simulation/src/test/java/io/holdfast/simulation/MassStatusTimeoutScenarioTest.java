@@ -1,5 +1,7 @@
 package io.holdfast.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,19 +10,13 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
-/** A mass status is committed behind reports that a slow link delays, and then the majority is lost. */
+/** A mass status is committed, and its first report waits behind other reports or for its turn. */
 class MassStatusTimeoutScenarioTest extends RestingOrderScenario {
+    private static final int QUEUED_REQUEST_COUNT = 1000;
+
     @Test
     void respondsToCommittedMassStatusInTime() {
-        startVenue(ClusterVersion.LATEST);
-        cluster.matchers.forEach(matcher -> simulator
-                .getNetwork()
-                .setLinkConditions(matcher.node, primary, LinkConditions.IDEAL.withBitsPerSecond(500_000)));
-        for (int index = 0; index < 2000; index++) {
-            broker.sendMessage("D", "11=N" + index + TERMS);
-        }
-        broker.sendMessage("AF", "584=M|585=7");
-        broker.sendMessage("D", "11=LAST" + TERMS);
+        sendMassStatusBehindBacklog();
         simulator.runFor(1500 * MILLISECOND_NS);
 
         startOutage();
@@ -32,8 +28,70 @@ class MassStatusTimeoutScenarioTest extends RestingOrderScenario {
         cluster.waitUntil(
                 "the mass status is answered",
                 () -> !broker.listMessages("584=M").isEmpty());
-        KnownIssue.expectFailure(
-                "responses in time",
-                () -> assertThat(responseCount).as("responses in time").isPositive());
+        assertThat(responseCount).as("responses in time").isPositive();
+    }
+
+    @Test
+    void respondsInTimeBehindABacklogWithoutAnOutage() {
+        sendMassStatusBehindBacklog();
+
+        simulator.runFor(1900 * MILLISECOND_NS);
+
+        assertLastMessage("372=AF", "380=4|379=M");
+    }
+
+    /** A later request's answer takes the mass status requests out of the gateway's queue before their deadline. */
+    @ParameterizedTest
+    @CsvSource({"true, 100", "false, 100", "true, 1500", "false, 1500"})
+    void respondsToRequestsThatWaitForTheirTurnWhenAnOutageBegins(boolean hasLaterRequest, long outageDelayMs) {
+        sendQueuedRequests(hasLaterRequest);
+        simulator.runFor(outageDelayMs * MILLISECOND_NS);
+        assertThat(broker.listMessages("35=j")).isEmpty();
+
+        startOutage();
+        simulator.runFor(600 * MILLISECOND_NS);
+
+        int answerCount = broker.listMessages("912=Y").size();
+        assertThat(broker.listMessages("372=AF")).isNotEmpty().hasSize(QUEUED_REQUEST_COUNT - answerCount);
+    }
+
+    @Test
+    void refusesNoRequestThatWaitsForItsTurnAcrossALeaderFailure() {
+        sendQueuedRequests(/* hasLaterRequest= */ true);
+        simulator.runFor(1500 * MILLISECOND_NS);
+        assertThat(broker.listMessages("912=Y")).hasSizeLessThan(QUEUED_REQUEST_COUNT);
+
+        cluster.findLeader().orElseThrow().node.powerOff();
+        simulator.runFor(10_000 * MILLISECOND_NS);
+
+        assertThat(broker.listMessages("912=Y")).hasSize(QUEUED_REQUEST_COUNT);
+        assertThat(broker.listMessages("35=j")).isEmpty();
+    }
+
+    /** Each request takes a pass over 20,000 orders, and selects none. */
+    private void sendQueuedRequests(boolean hasLaterRequest) {
+        startVenue(ClusterVersion.LATEST);
+        for (int batch = 0; batch < 40; batch++) {
+            String prefix = "D|11=N" + batch + "-";
+            LimitedVenue.sendRequests(broker, 500, index -> prefix + index + TERMS);
+            simulator.runFor(50 * MILLISECOND_NS);
+        }
+        broker.takeMessages();
+        LimitedVenue.sendRequests(broker, QUEUED_REQUEST_COUNT, index -> "AF|584=M" + index + "|585=7|54=2");
+        if (hasLaterRequest) {
+            broker.sendMessage("D", "11=LAST" + TERMS);
+        }
+    }
+
+    private void sendMassStatusBehindBacklog() {
+        startVenue(ClusterVersion.LATEST);
+        cluster.matchers.forEach(matcher -> simulator
+                .getNetwork()
+                .setLinkConditions(matcher.node, primary, LinkConditions.IDEAL.withBitsPerSecond(500_000)));
+        for (int index = 0; index < 2000; index++) {
+            broker.sendMessage("D", "11=N" + index + TERMS);
+        }
+        broker.sendMessage("AF", "584=M|585=7");
+        broker.sendMessage("D", "11=LAST" + TERMS);
     }
 }

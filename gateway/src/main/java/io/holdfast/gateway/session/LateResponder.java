@@ -74,8 +74,13 @@ final class LateResponder {
             SessionOutput output,
             boolean isConnected) {
 
+        if (!isConnected) {
+            flow.removeMassQueries();
+        } else if (flow.isMassQueryDue()) {
+            refuseLateMassQueries(flow, outbound, output);
+        }
         RequestQueue queue = flow.getQueue();
-        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isResponseDue() && !records.isFull(); count++) {
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && !records.isFull(); count++) {
             wrapHead(queue, orders);
             if (hasUnstoredAnswer() && !isCancel()) {
                 if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
@@ -88,7 +93,6 @@ final class LateResponder {
                 holdRefusal(orders, outbound, isConnected);
                 flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
-                metrics.unavailableRejects.increment();
                 if (request.requestType() == RequestType.REPLACE || mayReuseRefusedClOrdId(orders, outbound)) {
                     holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER
@@ -97,15 +101,7 @@ final class LateResponder {
                     // A cancel that names an unknown ClOrdID would get no notice.
                     orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
                 }
-                BusinessRejectReason reason =
-                        queue.getHeadRequestNumber() != 0 && changesSubscription() && isVersion4Active()
-                                ? BusinessRejectReason.OUTCOME_UNKNOWN
-                                : BusinessRejectReason.CLUSTER_UNAVAILABLE;
-                sendResponse(
-                        flow,
-                        outbound,
-                        rejects.getBuffer(),
-                        rejects.encodeUnavailableReject(request, reason, clock.getEpochNs()));
+                sendResponse(flow, outbound, rejects.getBuffer(), encodeLateReject(queue.getHeadRequestNumber() != 0));
             } else {
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
@@ -115,6 +111,25 @@ final class LateResponder {
                 sendResponse(flow, outbound, notice, noticeLength);
             }
         }
+    }
+
+    private void refuseLateMassQueries(OrderFlow flow, OutboundSequence outbound, SessionOutput output) {
+        if (outbound.hasSentLogout() || (client.getLeaderLink() != null && output.isBrokerBehind(clock.getNowNs()))) {
+            flow.restartMassQueryTimeout();
+        }
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isMassQueryDue() && !records.isFull(); count++) {
+            requestBytes.wrap(flow.removeOldestMassQuery());
+            request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
+            sendLateMessage(flow, outbound, rejects.getBuffer(), encodeLateReject(/* isTransmitted= */ true));
+        }
+    }
+
+    private int encodeLateReject(boolean isTransmitted) {
+        metrics.unavailableRejects.increment();
+        BusinessRejectReason reason = isTransmitted && changesSubscription() && isVersion4Active()
+                ? BusinessRejectReason.OUTCOME_UNKNOWN
+                : BusinessRejectReason.CLUSTER_UNAVAILABLE;
+        return rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
     }
 
     /** Ignores an answer that a new leader repeats, also from before a reset, or whose request has been refused as late. */
@@ -147,6 +162,10 @@ final class LateResponder {
     void removeSkippedHead(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound) {
         RequestQueue queue = flow.getQueue();
         request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
+        if (WaitingMassQueries.isMassQuery(request.requestType())) {
+            flow.deferHead();
+            return;
+        }
         boolean mayHaveCanceled =
                 request.requestType() == RequestType.MASS_CANCEL || (isCancel() && request.possDup() == Flag.TRUE);
         if (hasUnstoredAnswer() && !mayHaveCanceled) {
@@ -172,10 +191,15 @@ final class LateResponder {
             wrapHead(flow.getQueue(), orders);
             removeUnreportedHead(flow, orders);
         }
+        flow.removeMassQueries();
     }
 
     /** The notice of a later request may need the order that this one's ClOrdID leads to. */
     private void removeUnreportedHead(OrderFlow flow, ReportedOrders orders) {
+        if (WaitingMassQueries.isMassQuery(request.requestType())) {
+            flow.deferHead();
+            return;
+        }
         if (request.possDup() != Flag.TRUE || request.requestType() != RequestType.NEW_ORDER) {
             orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
         }
@@ -308,8 +332,12 @@ final class LateResponder {
     private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
         flow.removeHead();
         if (length > 0) {
-            outbound.sendLocalMessage(response, flow.isStorageUsedUp() ? 0 : length);
-            records.skipCommitWait();
+            sendLateMessage(flow, outbound, response, length);
         }
+    }
+
+    private void sendLateMessage(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
+        outbound.sendLocalMessage(response, flow.isStorageUsedUp() ? 0 : length);
+        records.skipCommitWait();
     }
 }

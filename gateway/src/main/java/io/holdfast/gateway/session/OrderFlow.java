@@ -1,5 +1,7 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.protocol.sbe.SessionStateDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -24,6 +26,9 @@ final class OrderFlow {
     /** Leaves 900 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
     private static final long RESPONSE_DEADLINE_NS = 1_100_000_000L;
 
+    /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
+    private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
+
     private static final int WAIT_DECAY_DIVISOR = 8;
     private static final int MAX_GAP_INDEX = 1 << 22;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
@@ -39,6 +44,7 @@ final class OrderFlow {
     private final SessionAdmission admission;
     private final LogonGrant grant;
     private final RequestQueue queue;
+    private final WaitingMassQueries massQueries;
     private final long logonSeqNum;
     private final long logonEpochNs;
 
@@ -52,6 +58,10 @@ final class OrderFlow {
 
     /** The inbound number of the last request whose answer the matchers send only once. */
     private long lastUnstoredSeqNum;
+
+    private long lastMassQuerySeqNum;
+    /** When the mass queries were last known to wait only for their turn or for the broker. */
+    private long massQueryProgressNs;
 
     OrderFlow(
             LoopClock clock,
@@ -73,6 +83,7 @@ final class OrderFlow {
         answeredGapIndexes = grant.appliedSeqNums();
         bufferBudget = logon.socket().getBudget();
         queue = new RequestQueue(bufferBudget);
+        massQueries = new WaitingMassQueries(totalQueued);
     }
 
     /** Returns the queue for reading. Only {@link #removeHead} may shorten it. */
@@ -104,7 +115,7 @@ final class OrderFlow {
 
     /** Tells whether the next message must stay unread, for lack of memory. */
     boolean isFull() {
-        return queue.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES));
+        return queue.getSizeBytes() + massQueries.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES));
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -164,6 +175,9 @@ final class OrderFlow {
         } else if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
                 || message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST) {
             lastOrderSeqNum = seqNum;
+        } else if (WaitingMassQueries.isMassQuery(RequestTranslator.getRequestType(message.getMsgType()))) {
+            massQueryProgressNs = hasUnansweredMassQuery() ? massQueryProgressNs : arrivalNs;
+            lastMassQuerySeqNum = seqNum;
         }
         queue.addRequest(length, seqNum, arrivalNs);
         accountQueuedBytes(sizeBefore);
@@ -194,6 +208,10 @@ final class OrderFlow {
         admission.onReport(report, clock.getNowNs());
         long answeredSeqNum = report.inboundSeqNum();
         lastAnsweredSeqNum = Math.max(lastAnsweredSeqNum, answeredSeqNum);
+        if (WaitingMassQueries.isMassQuery(report.requestType())) {
+            massQueries.removeRequest(answeredSeqNum);
+            restartMassQueryTimeout();
+        }
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
             metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
             if (queue.getHeadSeqNum() == answeredSeqNum) {
@@ -204,8 +222,52 @@ final class OrderFlow {
         }
     }
 
-    /** Tells whether the oldest request is past its deadline. */
+    /** Lets the oldest request, a committed mass query, wait for its turn without delaying the later ones. */
+    void deferHead() {
+        massQueries.addRequest(queue.getHeadSeqNum(), queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
+        removeHead();
+    }
+
+    /** Requires {@link #isMassQueryDue}. */
+    byte[] removeOldestMassQuery() {
+        return massQueries.removeOldestRequest();
+    }
+
+    void removeMassQueries() {
+        massQueries.removeAllRequests();
+    }
+
+    void restartMassQueryTimeout() {
+        massQueryProgressNs = clock.getNowNs();
+    }
+
+    boolean needsSessionState() {
+        return hasUnansweredMassQuery() && clock.getNowNs() - massQueryProgressNs >= MASS_QUERY_POLL_DELAY_NS;
+    }
+
+    /** A state with reports after {@code sentReportIndex} shows a backlog, which is no progress. */
+    void onSessionState(SessionStateDecoder state, long sentReportIndex) {
+        if (state.lastReportIndex() > sentReportIndex) {
+            return;
+        }
+        if (state.sweepPending() == Flag.FALSE) {
+            // The matchers have ignored them as repeats.
+            removeMassQueries();
+        } else {
+            restartMassQueryTimeout();
+        }
+    }
+
     boolean isResponseDue() {
+        return isHeadDue() || isMassQueryDue();
+    }
+
+    boolean isMassQueryDue() {
+        return !massQueries.isEmpty() && clock.getNowNs() - massQueryProgressNs >= RESPONSE_DEADLINE_NS;
+    }
+
+    /** Tells whether the oldest request is past its deadline. */
+    boolean isHeadDue() {
         return !queue.isEmpty()
                 && clock.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(client.getLeaderlessNs());
     }
@@ -245,6 +307,10 @@ final class OrderFlow {
     boolean isHeadAnswered() {
         int gapIndex = findGapIndex(queue.getHeadSeqNum());
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
+    }
+
+    private boolean hasUnansweredMassQuery() {
+        return !massQueries.isEmpty() || getFirstSeqNum(Long.MAX_VALUE) <= lastMassQuerySeqNum;
     }
 
     private int findGapIndex(long seqNum) {
