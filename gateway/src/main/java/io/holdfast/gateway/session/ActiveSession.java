@@ -194,6 +194,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (sessionState.handoverRequired() != Flag.TRUE) {
             requiredLogout.onSessionState(sessionState);
             massAnswers.onSessionState(sessionState);
+            flow.onSessionState(sessionState, outbound.getReportIndex());
             scheduler.scheduleWork(this);
         } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
             // The broker has left, and its new Logon waits for this epoch's closing record.
@@ -334,7 +335,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
             scheduler.scheduleWork(this);
         }
-        if (requiredLogout.awaitsExpiries() || massAnswers.needsSessionState()) {
+        if (requiredLogout.awaitsExpiries() || massAnswers.needsSessionState() || flow.needsSessionState()) {
             client.querySession(entry.getSessionId());
         }
         if (nowNs - client.getRecipient().getChangedNs() >= CONFIRMATION_DELAY_NS) {
