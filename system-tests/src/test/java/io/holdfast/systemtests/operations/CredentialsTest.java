@@ -84,6 +84,11 @@ class CredentialsTest {
         assertThat(runInProcess(cluster, "drain-gateway", "gateway-0", "--operator=monitor")
                         .assertExitCode(REFUSED))
                 .contains("read-only");
+        for (String gateway : List.of("gateway-0", "gateway-1")) {
+            assertThat(runInProcess(cluster, "sessions", "move", "F001S01", gateway, "--operator=monitor")
+                            .assertExitCode(REFUSED))
+                    .contains("read-only");
+        }
 
         // All that a gateway's host has, with a local credentials.csv that calls its key an operator's.
         copyFile("private-gateway-0.key", "private-other.key");
