@@ -37,6 +37,7 @@ public final class BrokerSocket implements ConnectionHandler {
     private long arrivalNs;
     private long backPressureStartNs;
     private long backPressureEndNs;
+    private long longestEarlierPeriodNs;
     private boolean scheduled;
     private boolean suspended;
     private boolean readEnabled = true;
@@ -77,14 +78,15 @@ public final class BrokerSocket implements ConnectionHandler {
         return arrivalNs;
     }
 
-    /** Returns how long the current message may have waited in the socket's buffers because reading was suspended. */
+    /** Returns how long the current message may have waited because reading was suspended. A backlog can outlast its period. */
     public long getBackPressureNs() {
-        return isBackPressureRecent() ? backPressureEndNs - backPressureStartNs : 0;
+        return longestEarlierPeriodNs + backPressureEndNs - backPressureStartNs;
     }
 
-    /** Adds a pause of the whole gateway to {@link #getBackPressureNs}. */
+    /** Returns the length of the current period of back pressure, plus that of a recent pause of the whole gateway. */
     public long getReadDelayNs() {
-        return getBackPressureNs() + scheduler.getRecentPauseNs(BACK_PRESSURE_GAP_NS);
+        return (isBackPressureRecent() ? backPressureEndNs - backPressureStartNs : 0)
+                + scheduler.getRecentPauseNs(BACK_PRESSURE_GAP_NS);
     }
 
     @Override
@@ -145,7 +147,11 @@ public final class BrokerSocket implements ConnectionHandler {
         suspended = processTurn() && !closed;
         updateReadInterest();
         if (suspended) {
-            backPressureStartNs = isBackPressureRecent() ? backPressureStartNs : scheduler.getNowNs();
+            if (!isBackPressureRecent()) {
+                longestEarlierPeriodNs = Math.max(longestEarlierPeriodNs, backPressureEndNs - backPressureStartNs);
+                backPressureStartNs = scheduler.getNowNs();
+                backPressureEndNs = backPressureStartNs;
+            }
             listener.onInputSuspended();
         }
     }

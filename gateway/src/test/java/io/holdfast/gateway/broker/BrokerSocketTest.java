@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -96,6 +97,25 @@ class BrokerSocketTest {
         peer.socket.processInput();
         runIterations(3);
         assertThat(peer.arrivalsNs.subList(500, 1000)).containsOnly(7L);
+    }
+
+    @Test
+    void allowsForASuspensionInTheSendingTimeOfABacklogThatOutlastsIt() {
+        long suspensionNs = TimeUnit.SECONDS.toNanos(200);
+        peer.maxMessageCount = 0;
+        peer.sendMessages(1);
+        runIteration(peer);
+        nowNs += suspensionNs;
+        peer.maxMessageCount = 2;
+        peer.socket.processInput();
+
+        // The second message starts another period of back pressure.
+        for (int count = 0; count < 2; count++) {
+            nowNs += TimeUnit.SECONDS.toNanos(2);
+            peer.sendMessages(1);
+            runIteration(peer);
+            assertThat(peer.socket.getBackPressureNs()).isBetween(suspensionNs, suspensionNs + 1);
+        }
     }
 
     @Test
