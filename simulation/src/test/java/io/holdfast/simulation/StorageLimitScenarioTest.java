@@ -219,6 +219,52 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void refusesNoRepeatOfAnExecutedRequestBeyondTheAllowance() {
+        List<String> requests = List.of(formatOrder("A0"), formatReplace("R0", "A0"), formatOrder("UNSEEN"));
+        IntFunction<String> formatRepeat = index -> requests.get(index).replaceFirst("\\|", "|97=Y|");
+        venue.exchangeMessages(heavy, 2, requests::get);
+        floodUntilRefusalsAreUnstored();
+        long reportCount = countStoredReports();
+        long clOrdIdCount = countClOrdIds();
+
+        assertThat(venue.exchangeMessages(heavy, 3, formatRepeat))
+                .satisfiesExactly(
+                        answer -> assertThat(answer).contains("|150=I|", "|151=20|"),
+                        answer -> assertThat(answer).contains("|150=I|", "|151=20|"),
+                        answer -> assertThat(answer).contains("|150=8|", "|11=UNSEEN|", "storage limit"));
+
+        venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
+        assertThat(venue.exchangeMessages(heavy, 3, formatRepeat))
+                .allMatch(response -> response.contains("may still take effect"));
+        venue.cluster.repairAll();
+        venue.cluster.waitUntilLive();
+        assertThat(countStoredReports()).isEqualTo(reportCount);
+        assertThat(countClOrdIds()).isEqualTo(clOrdIdCount);
+        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0"))).contains("|150=4|");
+    }
+
+    @Test
+    void restrictsTheFirmWhoseReplacesFillTheMemory() {
+        LimitedVenue small = new LimitedVenue(24 << 20, 0, SessionLimits.NONE);
+        ScriptedBroker replacing = small.logOn(0);
+        ScriptedBroker other = small.logOn(1);
+        small.exchangeMessages(other, 50_000, index -> formatOrder("A" + index));
+        small.exchangeMessages(replacing, 15_000, index -> formatOrder("A" + index));
+        String parties = "|453=30" + ("|448=%1$020d|447=D|452=1").repeat(30);
+
+        for (int count = 0; small.getLeaderGauge("restricted_sessions") == 0; count += 100) {
+            assertThat(count).as("replaces").isLessThan(15_000);
+            int firstIndex = count;
+            small.exchangeMessages(
+                    replacing, 100, index -> (formatReplace("R%1$d", "A%1$d") + parties).formatted(firstIndex + index));
+            small.simulator.runFor(100 * MILLISECOND_NS);
+        }
+
+        assertThat(small.exchangeMessage(other, formatOrder("B"))).contains("|150=0|");
+        assertThat(small.exchangeMessage(replacing, formatOrder("B"))).contains("storage limit");
+    }
+
+    @Test
     void keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel() {
         venue.exchangeMessages(heavy, 2, index -> formatOrder("A" + index));
         floodUntilRefusalsAreUnstored();

@@ -172,8 +172,7 @@ final class ClOrdIds {
                         == clOrdId) {
             return;
         }
-        bytesBySession.setValue(
-                sessionId, 0, Math.max(0, getSessionBytes(sessionId) - OVERHEAD_BYTES - texts.getLength(clOrdId)));
+        addSessionBytes(sessionId, -OVERHEAD_BYTES - texts.getLength(clOrdId));
         removeFromIndex(clOrdId);
         chains.unlinkNext(accepted);
         positions.removeClOrdId(clOrdId);
@@ -200,6 +199,10 @@ final class ClOrdIds {
     /** Returns about how much memory the session's ClOrdIDs and orders take. No result of a request depends on it. */
     long getSessionBytes(int sessionId) {
         return bytesBySession.getValue(sessionId, 0);
+    }
+
+    void addSessionBytes(int sessionId, int byteCount) {
+        bytesBySession.setValue(sessionId, 0, Math.max(0, getSessionBytes(sessionId) + byteCount));
     }
 
     /** Called at a close. {@link #reclaimNextClOrdId} then counts what remains. */

@@ -88,7 +88,7 @@ class RequestHandler {
     private void handleUpdate(Request request) {
         if (Messages.isRefusedByGateway(request.refusal)) {
             if (request.refusal == Reason.STORAGE_REJECTED && !request.isHeld) {
-                refuseUpdate(request, request.isTruncated ? 0 : findAmendedOrder(request), Reason.STORAGE_BUDGET);
+                answerWithoutStorage(request);
             }
             handleRefusedReplace(request);
             return;
@@ -109,6 +109,17 @@ class RequestHandler {
             handleMassCancel(request, hash);
         } else {
             amendOrder(request, findAmendedOrder(request));
+        }
+    }
+
+    /** A repeat must not look like the refusal of its first use. */
+    private void answerWithoutStorage(Request request) {
+        int firstUse = request.isTruncated ? 0 : findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash);
+        if (firstUse != 0) {
+            handleDuplicate(request, clOrdIds.getOrder(firstUse));
+        } else {
+            int order = request.isAmendment() && !request.isTruncated ? findAmendedOrder(request) : 0;
+            refuseUpdate(request, order, Reason.STORAGE_BUDGET);
         }
     }
 
@@ -339,7 +350,7 @@ class RequestHandler {
 
     private void replaceWithFilledQuantity(Request request, int order) {
         closer.closeOrder(request.sessionId, order, FixCodes.STATUS_FILLED, Reason.NONE);
-        orders.setTerms(order, request);
+        setTerms(order, request);
         orders.removeLeavesQuantity(order);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
     }
@@ -352,13 +363,24 @@ class RequestHandler {
             state.books.removeOrder(order);
         }
         state.firms.removeOrder(request.sessionId, order);
-        orders.setTerms(order, request);
+        setTerms(order, request);
         state.firms.addOrder(request.sessionId, order);
         reports.reportAnswer(request, order, FixCodes.EXEC_REPLACED, Reason.NONE);
         if (!keepsPriority) {
             Instrument instrument = state.instruments.getInstrument(orders.getInstrumentIndex(order));
             matcher.setTaker(request.sessionId, order, instrument);
         }
+    }
+
+    /** The session pays for the fields that the replace adds to its order. */
+    private void setTerms(int order, Request request) {
+        if (request.attributes.isEmpty() || !state.isVersion4Active()) {
+            orders.setTerms(order, request);
+            return;
+        }
+        int bytesBefore = orders.measureBytes(order);
+        orders.setTerms(order, request);
+        clOrdIds.addSessionBytes(request.sessionId, orders.measureBytes(order) - bytesBefore);
     }
 
     private void handleMassCancel(Request request, int hash) {

@@ -170,7 +170,12 @@ final class LateResponder {
                 request.requestType() == RequestType.MASS_CANCEL || (isCancel() && request.possDup() == Flag.TRUE);
         if (hasUnstoredAnswer() && !mayHaveCanceled) {
             metrics.unavailableRejects.increment();
-            rejects.encodeUnavailableReject(request, BusinessRejectReason.CLUSTER_UNAVAILABLE, clock.getEpochNs());
+            boolean mayHaveExecuted = request.refusal() == Reason.STORAGE_REJECTED
+                    && (request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE);
+            rejects.encodeUnavailableReject(
+                    request,
+                    mayHaveExecuted ? BusinessRejectReason.OUTCOME_UNKNOWN : BusinessRejectReason.CLUSTER_UNAVAILABLE,
+                    clock.getEpochNs());
             outbound.sendUnstoredMessage(rejects.getBuffer());
         }
         removeUnstoredHead(flow, orders);

@@ -129,7 +129,9 @@ record RequestGate(
             return refusal;
         }
         if (type != RequestType.REPLACE) {
-            return sendReject(message, refusal, false);
+            return mayBeRepeat && client.getActiveVersion() >= ClusterVersion.V4
+                    ? Reason.STORAGE_REJECTED
+                    : sendReject(message, refusal, false);
         }
         if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4) {
             return refusal;
