@@ -13,6 +13,8 @@ import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FairnessScenarioTest {
     @Test
@@ -50,31 +52,21 @@ class FairnessScenarioTest {
 
     @Test
     void answersACancelInTimeDuringASlowPeriod() {
-        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
-        ScriptedBroker broker = venue.logOn(2);
-        startSlowPeriod(venue);
-        int orderCount = 12_000;
-        long startNs = venue.simulator.getNowNs();
+        long waitNs = measureCancelWaitNs(12_000);
 
-        sendRequests(broker, orderCount, index -> formatOrder("A" + index));
-        sendRequests(broker, 1, _ -> formatCancel("C", "A0"));
-
-        assertThat(venue.receiveMessages(broker, orderCount + 1).getLast()).contains("|150=4|");
         KnownIssue.expectFailure(
                 "the cancel's wait",
-                () -> assertThat(venue.simulator.getNowNs() - startNs)
-                        .as("the cancel's wait")
-                        .isLessThan(2 * SECOND_NS));
+                () -> assertThat(waitNs).as("the cancel's wait").isLessThan(2 * SECOND_NS));
     }
 
     /** The cost stands for code that the JIT has not compiled yet: about 0.3 ms for an order and its report. */
-    @Test
-    void acceptsABurstAtAColdGateway() {
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 8000})
+    void acceptsABurstAtAColdGateway(int orderCount) {
         LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
         List<ScriptedBroker> brokers =
                 IntStream.range(0, 6).mapToObj(venue::logOn).toList();
         venue.cluster.gateways.getFirst().node.getCpu().setCost(new SimulatedCpu.Cost(0, 0, 1000));
-        int orderCount = 2000;
 
         brokers.forEach(broker -> sendRequests(broker, orderCount, index -> formatOrder("A" + index)));
 
@@ -82,9 +74,7 @@ class FairnessScenarioTest {
                 .flatMap(broker -> venue.receiveMessages(broker, orderCount).stream())
                 .filter(response -> !response.contains("|150=0|"))
                 .count();
-        KnownIssue.expectFailure(
-                "notices and rejects",
-                () -> assertThat(lateCount).as("notices and rejects").isZero());
+        assertThat(lateCount).as("notices and rejects").isZero();
     }
 
     @Test
@@ -106,6 +96,18 @@ class FairnessScenarioTest {
 
         assertThat(venue.exchangeMessage(venue.logOn(1), formatOrder("B"))).contains("|150=0|");
         assertThat(gateway.getGauge("gateway_open_orders")).isBetween(capacity * 7L / 10, capacity * 8L / 10);
+    }
+
+    private static long measureCancelWaitNs(int precedingOrderCount) {
+        LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
+        ScriptedBroker broker = venue.logOn(2);
+        startSlowPeriod(venue);
+        long startNs = venue.simulator.getNowNs();
+        sendRequests(broker, precedingOrderCount, index -> formatOrder("A" + index));
+        sendRequests(broker, 1, _ -> formatCancel("C", "A0"));
+        assertThat(venue.receiveMessages(broker, precedingOrderCount + 1).getLast())
+                .contains("|150=4|");
+        return venue.simulator.getNowNs() - startNs;
     }
 
     /** Session 0 sweeps a book of another firm, which slows its own for about 3 s. */

@@ -1,14 +1,13 @@
 package io.holdfast.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A mass status is committed, and its first report waits behind other reports or for its turn. */
 class MassStatusTimeoutScenarioTest extends RestingOrderScenario {

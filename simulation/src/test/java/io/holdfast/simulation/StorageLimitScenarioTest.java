@@ -250,7 +250,7 @@ class StorageLimitScenarioTest {
         ScriptedBroker other = small.logOn(1);
         small.exchangeMessages(other, 50_000, index -> formatOrder("A" + index));
         small.exchangeMessages(replacing, 15_000, index -> formatOrder("A" + index));
-        String parties = "|453=30" + ("|448=%1$020d|447=D|452=1").repeat(30);
+        String parties = "|453=30" + "|448=%1$020d|447=D|452=1".repeat(30);
 
         for (int count = 0; small.getLeaderGauge("restricted_sessions") == 0; count += 100) {
             assertThat(count).as("replaces").isLessThan(15_000);

@@ -54,6 +54,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final ClusterListener listener;
     private final MatcherLinks matchers;
     private final Recipient recipient = new Recipient();
+    private final LeaderWaitClock waitClock = new LeaderWaitClock();
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
@@ -73,6 +74,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long followedTerm;
     private long lastBatchNs;
     private boolean registrationSent;
+    private boolean areRecordsTransmitted;
+    private boolean hasCommittedInIteration;
     private int clientEpoch;
     private int windowBytes;
     private int activeVersion;
@@ -167,6 +170,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return leader == null ? nowNs - leaderHeardNs : 0;
     }
 
+    /** See {@link LeaderWaitClock}. */
+    public long getWaitClockNs() {
+        return waitClock.getTimeNs();
+    }
+
     /** Returns how long there has been no leader, or no commit of the requests in flight. */
     public long getStallNs() {
         return inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs);
@@ -257,7 +265,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Follows the leader and transmits to it. */
     public int doWork(long nowNs) {
         this.nowNs = nowNs;
-        matchers.endIteration();
+        boolean hasAnswers = hasCommittedInIteration || (leader != null && leader.hasInputBacklog());
+        hasCommittedInIteration = false;
+        waitClock.endIteration(hasAnswers && areRecordsTransmitted, nowNs);
+        matchers.endIteration(nowNs);
         followLeader();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         witnessFile.createIfDue(getStallNs(), nowNs);
@@ -286,7 +297,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             environment.requestWakeUp(lastBatchNs + batchInterval.getIntervalNs());
             return 0;
         }
-        if (records.transmitEntries(this)) {
+        areRecordsTransmitted = records.transmitEntries(this);
+        if (areRecordsTransmitted) {
             listener.transmitRequests();
         }
         int sentCount = inFlight.sendBatches(link);
@@ -446,6 +458,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             }
         }
         inFlight.commitThrough(number);
+        hasCommittedInIteration = true;
         commitSampler.onCompletedThrough(number, nowNs);
         lastProgressNs = nowNs;
     }

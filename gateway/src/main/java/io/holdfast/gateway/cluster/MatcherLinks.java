@@ -139,9 +139,9 @@ final class MatcherLinks {
         }
     }
 
-    void endIteration() {
+    void endIteration(long nowNs) {
         for (MatcherView matcher : matchers) {
-            matcher.endIteration();
+            matcher.endIteration(nowNs);
         }
     }
 

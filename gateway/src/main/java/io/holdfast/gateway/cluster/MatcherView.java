@@ -15,6 +15,8 @@ final class MatcherView {
     /** More in one iteration has waited for this gateway, and would have done so under any leader. */
     private static final int MAX_PROMPT_INPUT_BYTES = 48 * 1024;
 
+    private static final long LONG_ITERATION_NS = 100_000_000L;
+
     final int index;
     final DelayEstimator roundTrip = new DelayEstimator();
 
@@ -36,6 +38,9 @@ final class MatcherView {
     int inputEpoch;
 
     private int iterationBytes;
+    private long iterationEndNs;
+    /** The length of the last iteration if it was long. What arrived meanwhile may be unread, so that time is no silence. */
+    private long unpolledNs;
 
     MatcherView(int index) {
         this.index = index;
@@ -72,17 +77,23 @@ final class MatcherView {
     void countInput(int length, long nowNs) {
         roundTrip.onProgress(nowNs);
         iterationBytes += length;
-        if (iterationBytes > MAX_PROMPT_INPUT_BYTES) {
+        if (hasInputBacklog()) {
             roundTrip.reset();
         }
     }
 
-    void endIteration() {
+    boolean hasInputBacklog() {
+        return iterationBytes > MAX_PROMPT_INPUT_BYTES;
+    }
+
+    void endIteration(long nowNs) {
+        unpolledNs = nowNs - iterationEndNs >= LONG_ITERATION_NS ? nowNs - iterationEndNs : 0;
+        iterationEndNs = nowNs;
         iterationBytes = 0;
     }
 
     boolean isHeard(long nowNs) {
-        return link != null && nowNs - heardNs < SILENCE_TIMEOUT_NS;
+        return link != null && nowNs - unpolledNs - heardNs < SILENCE_TIMEOUT_NS;
     }
 
     boolean isLeader(long nowNs) {

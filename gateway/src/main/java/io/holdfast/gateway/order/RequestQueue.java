@@ -10,8 +10,9 @@ public final class RequestQueue {
     private static final int ARRIVAL_OFFSET = 0;
     private static final int REQUEST_NUMBER_OFFSET = 8;
     private static final int SEQ_NUM_OFFSET = 16;
-    private static final int LENGTH_OFFSET = 24;
-    private static final int ENTRY_HEADER_LENGTH = 28;
+    private static final int WAIT_CLOCK_OFFSET = 24;
+    private static final int LENGTH_OFFSET = 32;
+    private static final int ENTRY_HEADER_LENGTH = 36;
 
     private final ByteQueue entries;
     private long transmitPosition;
@@ -43,11 +44,12 @@ public final class RequestQueue {
     }
 
     /** Adds the request that was encoded at the reserved offset. */
-    public void addRequest(int length, long seqNum, long arrivalNs) {
+    public void addRequest(int length, long seqNum, long arrivalNs, long waitClockNs) {
         int offset = entries.getOffset(entries.getTail());
         getBuffer().putLong(offset + ARRIVAL_OFFSET, arrivalNs);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
         getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
+        getBuffer().putLong(offset + WAIT_CLOCK_OFFSET, waitClockNs);
         getBuffer().putInt(offset + LENGTH_OFFSET, length);
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
@@ -75,6 +77,11 @@ public final class RequestQueue {
 
     public long getHeadArrivalNs() {
         return getBuffer().getLong(entries.getHeadOffset() + ARRIVAL_OFFSET);
+    }
+
+    /** Returns the time of the cluster client's wait clock at which the oldest request was parsed. */
+    public long getHeadWaitClockNs() {
+        return getBuffer().getLong(entries.getHeadOffset() + WAIT_CLOCK_OFFSET);
     }
 
     /** Returns the oldest request's number, or 0 if it has not been transmitted. */

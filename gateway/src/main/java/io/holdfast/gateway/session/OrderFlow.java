@@ -1,7 +1,5 @@
 package io.holdfast.gateway.session;
 
-import io.holdfast.protocol.sbe.SessionStateDecoder;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -15,16 +13,21 @@ import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.BitSet;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
     /** Leaves 900 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
     private static final long RESPONSE_DEADLINE_NS = 1_100_000_000L;
+
+    /** A leader gets this much time to answer, even if the gateway's own delay has used up the deadline. */
+    private static final long MIN_LEADER_TIME_NS = 400_000_000L;
 
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
@@ -113,9 +116,11 @@ final class OrderFlow {
         return queue.hasUntransmitted();
     }
 
-    /** Tells whether the next message must stay unread, for lack of memory. */
+    /** Tells whether the next message must stay unread, for lack of memory or because the gateway is behind with the answers. */
     boolean isFull() {
-        return queue.getSizeBytes() + massQueries.getSizeBytes() >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES));
+        return queue.getSizeBytes() + massQueries.getSizeBytes()
+                        >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
+                || (isHeadPastDeadline() && !hasHeadWaitedForLeader());
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -179,7 +184,7 @@ final class OrderFlow {
             massQueryProgressNs = hasUnansweredMassQuery() ? massQueryProgressNs : arrivalNs;
             lastMassQuerySeqNum = seqNum;
         }
-        queue.addRequest(length, seqNum, arrivalNs);
+        queue.addRequest(length, seqNum, arrivalNs, client.getWaitClockNs());
         accountQueuedBytes(sizeBefore);
         metrics.requests.increment();
         return true;
@@ -266,10 +271,19 @@ final class OrderFlow {
         return !massQueries.isEmpty() && clock.getNowNs() - massQueryProgressNs >= RESPONSE_DEADLINE_NS;
     }
 
-    /** Tells whether the oldest request is past its deadline. */
+    /** A notice or reject needs a commit too, so it is no faster than the answer if only the gateway is slow. */
     boolean isHeadDue() {
+        return isHeadPastDeadline() && hasHeadWaitedForLeader();
+    }
+
+    private boolean isHeadPastDeadline() {
         return !queue.isEmpty()
                 && clock.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(client.getLeaderlessNs());
+    }
+
+    private boolean hasHeadWaitedForLeader() {
+        return client.getLeaderLink() == null
+                || client.getWaitClockNs() - queue.getHeadWaitClockNs() >= MIN_LEADER_TIME_NS;
     }
 
     /**
