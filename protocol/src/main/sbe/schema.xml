@@ -640,6 +640,8 @@
            description="A replica that has not applied this epoch's Logon answers NOT_YET"/>
     <field name="minNextSeqNum" id="5" type="int64" sinceVersion="4"
            description="So does one that lacks the record of a lower outbound number"/>
+    <data name="clOrdId" id="6" type="Text" sinceVersion="4"
+           description="Unless it is empty, only the order that uses this ClOrdID is listed"/>
   </sbe:message>
 
   <!-- ===== Matcher to gateway. ===== -->
@@ -1079,6 +1081,11 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="sessionId" id="2" type="int32"/>
     <field name="exists" id="3" type="Flag"/>
+  </sbe:message>
+
+  <!-- From each replica to the session's gateway: a refusal of an earlier connection may have added a ClOrdID, without a report. -->
+  <sbe:message name="LateRefusalApplied" id="158" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
   <!-- ===== The archive of closed days, and what the audit trail needs besides reports. ===== -->

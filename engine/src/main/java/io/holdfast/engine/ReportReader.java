@@ -121,7 +121,18 @@ final class ReportReader {
                 && state.sessions.getEpoch(sessionId) >= request.sessionEpoch()
                 && state.sessions.getNextSeqNum(sessionId) >= request.minNextSeqNum();
         openOrdersLength = 0;
-        long cursor = isKnown ? scanOpenOrders(state, sessionId, request.cursor(), timestampNs) : request.cursor();
+        long cursor = request.cursor();
+        if (isKnown && request.clOrdIdLength() > 0) {
+            byte[] field = new byte[1 + Messages.MAX_CL_ORD_ID_LENGTH];
+            field[0] = (byte) request.getClOrdId(field, 1, Messages.MAX_CL_ORD_ID_LENGTH);
+            state.matching.listOrder(
+                    sessionId,
+                    field,
+                    timestampNs,
+                    (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length));
+        } else if (isKnown) {
+            cursor = scanOpenOrders(state, sessionId, cursor, timestampNs);
+        }
         OpenOrdersEncoder encoder = new OpenOrdersEncoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
                 .fetchId(request.fetchId())

@@ -250,7 +250,7 @@ class ReportDeliveryTest {
                     leader,
                     TestMessages.encodeMessage(
                             new FetchOpenOrdersEncoder(),
-                            fetch -> fetch.fetchId(fetchId).sessionId(0)));
+                            fetch -> fetch.fetchId(fetchId).sessionId(0).clOrdId("")));
         }
         OpenOrdersDecoder last =
                 gateway.client.waitForMessage(leader, new OpenOrdersDecoder(), orders -> orders.fetchId() == 200);
@@ -268,7 +268,10 @@ class ReportDeliveryTest {
                 follower,
                 TestMessages.encodeMessage(
                         new FetchOpenOrdersEncoder(),
-                        fetch -> fetch.fetchId(7).sessionId(0).sessionEpoch(epoch + 1)));
+                        fetch -> fetch.fetchId(7)
+                                .sessionId(0)
+                                .sessionEpoch(epoch + 1)
+                                .clOrdId("")));
 
         OpenOrdersDecoder reply =
                 gateway.client.waitForMessage(follower, new OpenOrdersDecoder(), orders -> orders.fetchId() == 7);

@@ -404,6 +404,11 @@ public final class MatchingEngine {
         return scanner.scanOpenOrders(sessionId, cursor, maxReportCount, timestampNs, target);
     }
 
+    /** Lists the order that uses the ClOrdID in the padded SBE text {@code clOrdIdField}, as {@link #scanOpenOrders} would. */
+    public void listOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
+        scanner.listOrder(sessionId, clOrdIdField, timestampNs, target);
+    }
+
     /** Tells whether {@link #scanOpenOrders} lists the finished orders and every ClOrdID of an order. */
     public boolean canListAllClOrdIds() {
         return state.clOrdIdChains.isComplete();

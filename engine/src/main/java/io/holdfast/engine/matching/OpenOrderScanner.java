@@ -45,7 +45,7 @@ final class OpenOrderScanner {
         int clOrdId = cursor < 0 ? (int) (cursor >>> HANDLE_BITS) & Integer.MAX_VALUE : 0;
         if (cursor != toCursor(isFinished, order, clOrdId)
                 || !orders.isAllocated(order)
-                || orders.getOrderId(order) == 0
+                || (orders.getOrderId(order) == 0 && !isFinished)
                 || (clOrdId != 0 && state.clOrdIds.getOrder(clOrdId) != order)) {
             order = getFirstOrder(sessionId, isFinished);
             clOrdId = 0;
@@ -72,6 +72,16 @@ final class OpenOrderScanner {
                         ? state.sessionOrders.getPreviousFinishedOrder(order)
                         : state.sessionOrders.getNextOrder(order);
             }
+        }
+    }
+
+    void listOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
+        ClOrdIds clOrdIds = state.clOrdIds;
+        clOrdIdText.decodeField(clOrdIdField, 0, Text.MAX_LENGTH);
+        int clOrdId = clOrdIds.findClOrdId(sessionId, clOrdIdText, clOrdIds.computeHash(sessionId, clOrdIdText));
+        int order = clOrdIds.getOrder(clOrdId);
+        if (order != 0 && !clOrdIds.isReleased(clOrdId)) {
+            listChainItem(order, clOrdId == orders.getClOrdId(order) ? 0 : clOrdId, timestampNs, target);
         }
     }
 

@@ -30,7 +30,7 @@ public final class FetchScheduler {
     private final long replyTimeoutNs;
     private final ArrayDeque<Fetch> shortFetches = new ArrayDeque<>();
     private final ArrayDeque<Fetch> longFetches = new ArrayDeque<>();
-    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[128]);
     private final Int2ObjectHashMap<Avoidance> avoidancesByMatcher = new Int2ObjectHashMap<>();
     private int overtakeCount;
     private long lastFetchId;

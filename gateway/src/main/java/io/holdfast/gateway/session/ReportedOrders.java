@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -30,6 +31,9 @@ final class ReportedOrders implements Fetch {
 
     private static final long RELOAD_INTERVAL_NS = 250_000_000L;
 
+    /** Counts from a request's arrival, and leaves 750 ms for its response. */
+    private static final long LOOKUP_TIMEOUT_NS = 1_250_000_000L;
+
     private final LoopClock clock;
     private final FetchScheduler fetches;
     private final OrderTracker orderTracker;
@@ -42,6 +46,9 @@ final class ReportedOrders implements Fetch {
 
     /** Null until a replace is refused, so that the order path reads one field. */
     private @Nullable RefusedReplaces refusedReplaces;
+
+    private @Nullable OrderLookup lookup;
+    private long lookupSeqNum;
 
     private long cursor;
     private long loadStartNs;
@@ -137,6 +144,33 @@ final class ReportedOrders implements Fetch {
         return !hasAllOpenOrders(sentReportIndex) || cursor != 0 || orderTracker.hasEvictedTodaysOrders(cache);
     }
 
+    /** Fetches the order that {@code request} names if the cache may lack it. Returns true while the response must wait for it. */
+    boolean pollLookup(OrderRequestDecoder request, long arrivalNs, OutboundSequence outbound) {
+        if (lookup != null && lookupSeqNum == request.inboundSeqNum()) {
+            return lookup.isNeeded();
+        }
+        if (!mayLackClOrdIds(outbound.getReportIndex()) || !orderTracker.namesUnknownOrder(cache, request)) {
+            return false;
+        }
+        request.skipClOrdId();
+        String origClOrdId = request.origClOrdId();
+        request.sbeRewind();
+        OrderLookup next = new OrderLookup(
+                clock,
+                session,
+                outbound,
+                origClOrdId,
+                arrivalNs + LOOKUP_TIMEOUT_NS,
+                order -> orderTracker.loadOrder(cache, order, 0, clock.getNowNs()));
+        if (origClOrdId.isEmpty() || !next.isNeeded()) {
+            return false;
+        }
+        lookup = next;
+        lookupSeqNum = request.inboundSeqNum();
+        fetches.schedule(next);
+        return true;
+    }
+
     boolean mayLeadToOpenOrder(long key) {
         return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key));
     }
@@ -205,6 +239,7 @@ final class ReportedOrders implements Fetch {
                         .cursor(cursor)
                         .sessionEpoch(session.getEpoch())
                         .minNextSeqNum(minNextSeqNum)
+                        .clOrdId("")
                         .encodedLength();
     }
 
