@@ -86,6 +86,10 @@ final class ModelComparison {
     }
 
     void applyRequest(TestRequest request) {
+        if (model.isVersion4 && request.type != RequestType.MASS_STATUS && request.clOrdId.isEmpty()) {
+            // No gateway submits this, and a scan cannot tell an empty ClOrdID of a chain from the order itself.
+            return;
+        }
         if (model.isVersion2) {
             addVersion2Inputs(request);
         }
@@ -139,16 +143,22 @@ final class ModelComparison {
             request.withOrderNumber(
                     model.findOrderNumber(request.sessionId, clOrdId) + (random.nextInt(4) == 0 ? 1 : 0));
         }
-        if (model.isVersion4) {
-            // The model lacks the later rules for an OrderID alone and for the gateways' refusals.
-            request.withOrderNumber(request.origClOrdId.isEmpty() ? 0 : request.orderNumber)
-                    .withRefusal(Reason.NONE);
+
+        if (model.isVersion4
+                && isAmendment(request)
+                && model.hasOrderNumber(request.orderNumber)
+                && random.nextBoolean()) {
+            request.withOrigClOrdId("");
         }
         // The model has no credits, so only a session without an open-order limit may run out of them.
         fixture.timestampNs +=
                 model.isVersion4 || model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
         model.isBudgetUsedUp = random.nextInt(30) == 0;
         fixture.engine.getStorageQuota().setMaxReportCount(model.isBudgetUsedUp ? 0 : Long.MAX_VALUE);
+    }
+
+    private static boolean isAmendment(TestRequest request) {
+        return request.type == RequestType.CANCEL || request.type == RequestType.REPLACE;
     }
 
     private void compareReports() {

@@ -96,6 +96,10 @@ final class ReferenceModel {
         return order == null ? 0 : order.orderId;
     }
 
+    boolean hasOrderNumber(long orderNumber) {
+        return orderNumber > 0 && orderNumber <= orderCount;
+    }
+
     int getRestingOrderCount() {
         return restingOrders.size();
     }
@@ -125,9 +129,7 @@ final class ReferenceModel {
         this.inboundSeqNum = inboundSeqNum;
         Key key = new Key(request.sessionId, request.clOrdId);
         Order first = ordersByClOrdId.get(key);
-        Order target = request.type == RequestType.MASS_CANCEL
-                ? null
-                : ordersByClOrdId.get(new Key(request.sessionId, request.origClOrdId));
+        Order target = request.type == RequestType.MASS_CANCEL ? null : findTarget(request);
         if (request.type == RequestType.STATUS || request.type == RequestType.MASS_STATUS) {
             answerQuery(request, first);
         } else if (!ordersByClOrdId.containsKey(key)) {
@@ -143,6 +145,18 @@ final class ReferenceModel {
         } else {
             addAnswer(request, request.type == RequestType.NEW_ORDER ? first : target, '8', Reason.DUPLICATE_CL_ORD_ID);
         }
+    }
+
+    private Order findTarget(TestRequest request) {
+        if (!isVersion4 || !request.origClOrdId.isEmpty() || !hasOrderNumber(request.orderNumber)) {
+            return ordersByClOrdId.get(new Key(request.sessionId, request.origClOrdId));
+        }
+        return ordersByClOrdId.values().stream()
+                .filter(order -> order != null
+                        && order.orderId == request.orderNumber
+                        && order.entry.sessionId == request.sessionId)
+                .findAny()
+                .orElse(null);
     }
 
     private void answerQuery(TestRequest request, Order order) {
@@ -317,8 +331,9 @@ final class ReferenceModel {
         boolean hasTerms = (isNew || isReplace) && !(isVersion2 && isFilledByReplace && request.quantity > 0);
         boolean isKnownSymbol = TICK_SIZES.containsKey(request.symbol) || (isMass && request.symbol.isEmpty());
         boolean isKnownSide = "1256".indexOf(request.side) >= 0 || (isMass && request.side == 0);
+        boolean ignoresRateLimit = isVersion4 && isReplace && !hasTerms && request.refusal == Reason.THROTTLED;
         List<Map.Entry<Reason, Boolean>> rules = List.of(
-                Map.entry(request.refusal, request.refusal != Reason.NONE),
+                Map.entry(request.refusal, request.refusal != Reason.NONE && !ignoresRateLimit),
                 Map.entry(Reason.READ_ONLY_SESSION, policy.isDropCopy() && request.type != RequestType.MASS_STATUS),
                 Map.entry(
                         Reason.SESSION_DISABLED,
