@@ -143,12 +143,14 @@ final class GatewayOperations {
                     Math.min(RETRY_INTERVAL_NS, endNs - simulator.getNowNs()), () -> repeatRetirement(gateway));
         } else {
             gateway.node.kill();
+            // With HeartBtInt=30, a broker would notice a machine that stays off only after the audit's timeout.
+            simulator.getNetwork().resetConnections(gateway.node, simulation.brokerNode);
         }
     }
 
     private void recordOperation(String name, GatewayMember gateway) {
         simulation.report.addCount("operation " + name, 1);
         simulation.report.printTrace(() -> "OPERATION " + name + ": " + gateway.id);
-        simulation.markGatewayFault(gateway.id.toString(), 0);
+        simulation.declaredFaults.hasGatewayFault = true;
     }
 }

@@ -26,7 +26,7 @@ final class CheckedSession {
         this.history = history;
         this.findings = new Findings(history.getProfile().name());
         this.epochOffsetNs = recording.times().epochOffsetNs();
-        this.messages = new SequenceChecker(history, options, findings).checkSequence();
+        this.messages = new SequenceChecker(history, epochOffsetNs, options, findings).checkSequence();
         if (!history.getProfile().dropCopy()) {
             checkOrders(recording, options);
         }
@@ -67,6 +67,10 @@ final class CheckedSession {
 
     /** Returns the TransactTime(60) of an ExecutionReport. */
     long getTransactEpochNs(Event report) {
+        return getTransactEpochNs(report, epochOffsetNs);
+    }
+
+    static long getTransactEpochNs(Event report, long epochOffsetNs) {
         return report.getExecType() == Codes.TRADE
                 ? report.getFillEpochNs(report.getTimeNs() + epochOffsetNs)
                 : report.getTransactEpochNs();

@@ -137,8 +137,15 @@ final class ClOrdIdChains {
         return !mayBeUnseen
                 && !mayHaveNoOrder
                 && !hasCancelReject.get(clOrdId)
-                && !records.mayMissJournal(clOrdId, report.getIndex())
+                && !mayMissRecord(clOrdId, requestIndex, report)
                 && mustLeadToOrder(origClOrdId, clOrdId, report);
+    }
+
+    /** A gateway writes notices and the pending status of fills from the records that were reachable at the Logon. */
+    private boolean mayMissRecord(int clOrdId, int requestIndex, Event report) {
+        return (report.isPendingNotice() || report.getExecType() == Codes.TRADE)
+                ? records.mayMissJournal(clOrdId, report.getIndex())
+                : records.mayMissRecord(clOrdId, requestIndex, report.getIndex());
     }
 
     /** Returns whether {@code clOrdId} leads to an order without an acknowledgement if a close has allowed each reuse. */

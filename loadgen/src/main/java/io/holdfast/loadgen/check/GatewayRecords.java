@@ -90,6 +90,22 @@ final class GatewayRecords {
                 || (listAddresses(responseIndex, logonIndex).size() > 1 && faults.mayBeUnreachable(interval));
     }
 
+    /** Returns whether every record of a request may have been lost, or unreachable between two later events. */
+    boolean mayMissRecord(int requestIndex, int firstIndex, int lastIndex) {
+        if (!mayMissJournal(requestIndex, lastIndex)) {
+            return false;
+        }
+        int responseIndex = localResponseIndexes.get(requestIndex);
+        if (responseIndex == 0 || responseIndex > firstIndex) {
+            return true;
+        }
+        GatewayFaults faults = getFaultsAt(responseIndex);
+        Interval readInterval = getInterval(firstIndex, lastIndex);
+        int noticeIndex = noticeIndexes.get(requestIndex);
+        return (faults.mayLoseDisk(getInterval(requestIndex, lastIndex)) || faults.mayBeUnreachable(readInterval))
+                && (noticeIndex != responseIndex || mayMissCopies(requestIndex, noticeIndex, readInterval));
+    }
+
     /** Returns the largest clock error of the gateways that the session used between two events. */
     long getMaxClockErrorNs(int firstIndex, int lastIndex) {
         long endNs = history.getEvent(lastIndex, event).getTimeNs();

@@ -134,7 +134,11 @@ final class RequestChecker {
         if (isExecution) {
             lastExecutedIndex = Math.max(lastExecutedIndex, index);
         }
-        if (!request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)) {
+        // Only a request of an earlier connection has a copy, and no query has one.
+        if (records.isOneConnection(index, response.getIndex())
+                || !request.hasFlag(Event.GAP_FILLED | Event.POSS_DUP)
+                || request.getType() == EventType.STATUS
+                || request.getType() == EventType.MASS_STATUS) {
             lastUnrecoveredIndex = Math.max(lastUnrecoveredIndex, index);
         }
         lastAnsweredIndex = Math.max(lastAnsweredIndex, index);
@@ -145,6 +149,7 @@ final class RequestChecker {
         int index = request.getIndex();
         // The copies of later held requests are applied before the Logon reply, and so before the broker's resend.
         boolean followsOnlyCopies = request.getType() != EventType.CANCEL
+                && request.getType() != EventType.MASS_CANCEL
                 && request.hasFlag(Event.POSS_DUP)
                 && index > Math.max(lastExecutedIndex, lastUnrecoveredIndex);
         return followsOnlyCopies

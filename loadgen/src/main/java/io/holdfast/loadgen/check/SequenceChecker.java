@@ -22,6 +22,7 @@ final class SequenceChecker {
     private static final long NOT_GAP_FILL = 1L << 31;
 
     private final SessionHistory history;
+    private final long epochOffsetNs;
     private final CheckOptions options;
     private final Findings findings;
     private final Event event = new Event();
@@ -53,8 +54,9 @@ final class SequenceChecker {
     /** The event indexes of the messages that a resend has delivered, which proves that they are committed. */
     private final BitSet resentIndexes = new BitSet();
 
-    SequenceChecker(SessionHistory history, CheckOptions options, Findings findings) {
+    SequenceChecker(SessionHistory history, long epochOffsetNs, CheckOptions options, Findings findings) {
         this.history = history;
+        this.epochOffsetNs = epochOffsetNs;
         this.options = options;
         this.findings = findings;
         this.sortKeys = new long[history.getEventCount()];
@@ -264,8 +266,17 @@ final class SequenceChecker {
         return distinctMessages.toIntArray();
     }
 
-    /** Returns when the broker sent the request that {@link #event} refers to, or the start of the history. */
     private long getEarliestCreationNs() {
+        if (event.getType() != EventType.EXECUTION_REPORT || event.isPendingNotice()) {
+            return getRequestTimeNs();
+        }
+        long transactTimeNs = CheckedSession.getTransactEpochNs(event, epochOffsetNs) - epochOffsetNs;
+        return Math.max(
+                getRequestTimeNs(), transactTimeNs - options.maxClockError().toNanos());
+    }
+
+    /** Returns when the broker sent the request that {@link #event} refers to, or the start of the history. */
+    private long getRequestTimeNs() {
         int requestIndex = history.getProfile().dropCopy() ? 0 : Math.max(event.getLink(), event.getClOrdId());
         return requestIndex == 0
                 ? Long.MIN_VALUE
