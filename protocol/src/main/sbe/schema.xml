@@ -791,6 +791,8 @@
            description="Refused cancels and replaces beyond a restricted firm's reserve are not stored"/>
     <field name="maxBacklogBytes" id="4" type="int64" sinceVersion="4"
            description="The uncommitted records of one gateway for which the budgets have room, or 0 for no limit"/>
+    <field name="keepsCancelFields" id="5" type="Flag" sinceVersion="4"
+           description="The disks have room for a cancel of every resting order with the longest fields"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>
