@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
@@ -189,12 +190,7 @@ class MaintenanceTest {
         List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {
             // A request joins a handover that is in progress, which the history lists with its own reason.
-            waitUntil("a requested handover", () -> {
-                runInProcess(cluster, "transfer-leader").assertExitCode(0);
-                return runInProcess(cluster, "history", "failovers", "--limit=10000")
-                        .output()
-                        .contains("it was asked to");
-            });
+            waitUntil("a requested handover", () -> transferLeader().contains("it was asked to"));
             matchers.forEach(nodes::pauseNode);
             Polling.sleepFor(Duration.ofSeconds(2));
             matchers.forEach(nodes::resumeNode);
@@ -306,5 +302,24 @@ class MaintenanceTest {
                         .map(NodeStatus::sessionCount)
                         .toList()
                         .equals(List.of(expectedCounts)));
+    }
+
+    /** Runs {@code transfer-leader}, and returns the failovers once they include the one that it has waited for. */
+    private static String transferLeader() {
+        Matcher result = Pattern.compile("in term (\\d+)")
+                .matcher(runInProcess(cluster, "transfer-leader").assertExitCode(0));
+        assertThat(result.find()).isTrue();
+        long term = Long.parseLong(result.group(1));
+        Pattern row = Pattern.compile("Z +(\\d+) ");
+        waitUntil(
+                "the failover to term " + term,
+                () -> row.matcher(readFailovers())
+                        .results()
+                        .anyMatch(failover -> Long.parseLong(failover.group(1)) >= term));
+        return readFailovers();
+    }
+
+    private static String readFailovers() {
+        return runInProcess(cluster, "history", "failovers", "--limit=10000").output();
     }
 }
