@@ -34,15 +34,10 @@ again only after 200 ms, because a new leader streams to the owner unasked only 
 leader now subscribes the owner first, and the preload follows within 10 ms. That this was the cause is inferred from the
 times in the logs, and the run has not been repeated since, so the target of 221 ms is not yet shown to be met.
 
-## What the seeds do not cover
+## Drains in the seeds
 
-The checker of `holdfast load` expects cancel-on-disconnect after every Logout. When drains were first added to the seeds
-that are 3 modulo 8, it reported `MISSING_CANCEL` in 19, 27, 227, 259, 299, 371, 427 and 443. The interface has no sentence
-that would allow an exception, so the checker is unchanged. The seeds from 20,000,000 have drains and no such session, and
-`DrainScenarioTest` and `MaintenanceTest` assert both sides of the timeout.
-
-A gateway is retired only in seeds whose brokers do not fail back. In 20000167 a broker logged itself out every 0.3 s to try
-the retired address, and never finished its audit. 20000209 and 20000359 timed out in the same way, and were not traced.
+At first the seeds with drains had no session with cancel-on-disconnect, and retired a gateway only if no broker failed back.
+They [now have both](strict-checks.md#drains-and-retirements).
 
 ## Membership
 

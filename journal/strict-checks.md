@@ -1,8 +1,7 @@
 # Making the checks strict
 
 A reading of the history found 12 doubtful changes of tests, and 19 exceptions in checkers that the interface does not allow.
-"Unchanged" means that there was no time for it, not that it is justified. Most narrowings apply only to the simulation, which
-knows the time and target of each fault.
+Most narrowings apply only to the simulation, which knows the time and target of each fault.
 
 ## Changes of tests
 
@@ -14,11 +13,11 @@ knows the time and target of each fault.
 | 4 | Tests that required cut Parties | They run only under cluster version 3. |
 | 5 | A held cancel rejected under a cancel rate limit | Undone. |
 | 6 | A retired gateway may blame a clone | Undone. |
-| 7 | No retirement with brokers that fail back | Tried and left as it was. 3 of 221 seeds timed out (20000005, 20000167, 20000209), each after 390,000 events or more on one session. That fits the broker's own Logout loop and not a stalled resend, but they were not traced. |
-| 8 | No cancel-on-disconnect in seeds with drains | Undone. Only a connection that overlaps a drain or a move needs no cancel, so seeds still do not check the deferred one. |
-| 9 | Serial `BenchTest` | Unchanged. |
-| 10 | Repeated `transfer-leader` | Unchanged. |
-| 11 | Four elections for stalls | Unchanged. |
+| 7 | No retirement with brokers that fail back | Undone; see [below](#drains-and-retirements). |
+| 8 | No cancel-on-disconnect in seeds with drains | Undone, and the checker knows the reconnect timeout. |
+| 9 | Serial `BenchTest` | Kept. It changes no assertion, and only keeps two tests from sharing the processors; the 2 s hold only for a gateway that runs. The [cold gateway](bug-104-cold-gateway-refuses-orders.md) is a bug of its own. |
+| 10 | Repeated `transfer-leader` | Narrowed: each attempt must add its failover to the history. An attempt is repeated only if that has another cause, which a busy host can give it. |
+| 11 | Four elections for stalls | Kept. No promise limits elections, the test still requires that they stop, and a timeout that rose after one stall would slow the next real failover. |
 | 12 | `confirm-disks` whenever advised | Narrowed: the advice fails a seed in which no matcher lost data. |
 
 ## Exceptions
@@ -26,21 +25,33 @@ knows the time and target of each fault.
 | # | exception | state |
 | --- | --- | --- |
 | 1 | Half a lease of late responses ends the 2 s check for the run | Narrowed to one session, while its uncommitted messages reach 3/4 of the lease. For a lost connection, its unanswered requests count too. |
-| 2 | Any gateway fault excuses every lost session | Narrowed to a fault of that gateway during that connection. |
+| 2 | Any gateway fault excuses every lost session | Narrowed to a fault of that gateway from 1 s before the connection's last message on. A move excuses only its own session. |
 | 3 | A rejected held cancel | Removed. |
 | 4 | Unsolicited cancels | Narrowed. Self-trade prevention needs a crossing order of the firm. A kill switch covers its firm, from when it is sent. A disconnect, an unreachable gateway or a close must follow the order's last accepted request. |
-| 5 | A failing or damaged gateway disk counts as lost | Unchanged. |
-| 6 | A notice without an outcome | Unchanged, except that a node's first start no longer counts as a fault. |
-| 7 | Real runs call every node unreachable | Unchanged. |
+| 5 | A failing or damaged gateway disk counts as lost | Narrowed by file. Only damage to the journal, or a crash with a full or failing disk, excuses a takeover. A hung disk, or damage to the identity or the witness file, excuses nothing. A full disk excuses no lost cancel. |
+| 6 | A notice without an outcome | Narrowed: no other node may have been healthy and linked for 300 ms between the notice and the loss. A notice that was first seen in a resend is never excused. That found seed 4301879, where a restarted gateway sent no copies of its journal; 793f8dda had just added that. |
+| 7 | Real runs call every node unreachable | Narrowed, also in real runs: only the first Logon after a refusal can miss it. In seeds, a matcher must find the order unless the refusal's gateway and every copy are unreachable at that request. A pending notice is held only to what was reachable at the Logon, because seed 4303919 shows that a gateway does not learn a refusal that is committed later. A real run still calls any gateway that a session left unreachable, since brokers cannot see that. |
 | 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
-| 9 | A refusal that named an unreachable request | Unchanged. |
-| 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock still widens the tolerance for the run. |
+| 9 | A refusal that named an unreachable request | Kept. The interface lets the unreachable ClOrdID lead nowhere, so the request that named it has no order to lead to. |
+| 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock widens the tolerance only for its own pending notices, from the jump on. |
 | 11 | No time limit for sessions that delay themselves | Narrowed to runs with a slow reader. |
 | 12 | No time limit during any gateway's outage | Narrowed to the session's gateway. |
-| 13 | Overtaken refusals, status answers and mass requests | Unchanged. |
-| 14 | One move or reset allows repeats for ever | Narrowed, also in real runs: it must follow the original, unless that arrived in a resend or is a status message, which has no ID. A committed notice may still be gap-filled then. |
-| 15 | A second refusal of a resent request | Unchanged. |
-| 16 | Two closes with retention 0 excuse every gap fill | Narrowed to reports whose request precedes two closes, and to drop copies. Closes that could reclaim unread reports are still skipped. |
-| 17 | Liveness may need the operator | As change 12. `force-recovery` is unchanged. |
+| 13 | Overtaken refusals, status answers and mass requests | Narrowed. A mass cancel and a BusinessMessageReject are held to the order, and a mass status answer may overtake nothing. The answer to a resent request may follow only the outcomes of copies, which the interface puts before the Logon reply and so before any resend. |
+| 14 | One move or reset allows repeats for ever | Narrowed, also in real runs: it must follow the original, unless that arrived in a resend or is a status message, which has no ID. A notice or BusinessMessageReject may be gap-filled only if the next Logon is a takeover and no resend has delivered it. |
+| 15 | A second refusal of a resent request | Narrowed: the first refusal must be a BusinessMessageReject that the next Logon may have missed. |
+| 16 | Two closes with retention 0 excuse every gap fill | Narrowed to reports whose request and TransactTime precede two closes. Closes that could reclaim unread reports are still skipped: resends need only reach the previous day. |
+| 17 | Liveness may need the operator | As change 12. `force-recovery` needs damaged logs on a majority, and then no majority is back. |
 | 18 | An operator's close excuses the scheduled one | Removed. |
-| 19 | Recordings of format 1 | Unchanged. No current run writes them. |
+| 19 | Recordings of format 1 | Kept: they record a release that had other rules, and no current run writes them. |
+
+## Drains and retirements
+
+With a retirement in every seed that allows one, at least 11 of the seeds 20,000,000 to 20,000,400 timed out. In 20000005, 20000209 and
+20000359 the audit's resend was running at each Logout, but needed more than the 300 ms after which the broker left to try the retired
+address. The broker then asked for everything again, for 400 s. Brokers now stop failing back when the load ends, so a stalled resend
+would still time out. In 23000157 the retired machine stayed off, which a broker with HeartBtInt=30 notices only after the audit's
+timeout. Its connections are now reset when the faults end.
+
+The brokers record whether a Logout is that of a drain. A cancel after it needs the reconnect timeout to have passed, which found
+[a bug](bug-crash-after-drain-logout.md). With every timeout changed to 0 behind the checker's back, 13 of 100 seeds failed. With 1 s
+changed to 90 s, none of 300 did: a late cancel counts only while no node is faulty, so `DrainScenarioTest` still holds that side.
