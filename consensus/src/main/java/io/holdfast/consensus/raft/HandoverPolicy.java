@@ -150,8 +150,9 @@ final class HandoverPolicy {
                 reachNs = 0;
             }
             long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs));
-            Cost successorCost = replica.isLeading() ? peer.cost : replica.cost;
-            if (successorCost.slowDiskSeenNs > nowNs - SLOW_DISK_MEMORY_NS) {
+            // Slow disks explain neither a missing link nor the cost of a leader whose own disk is fast.
+            if (reachNs <= 0
+                    && Math.min(replica.cost.slowDiskSeenNs, peer.cost.slowDiskSeenNs) > nowNs - SLOW_DISK_MEMORY_NS) {
                 marginNs = Math.max(marginNs, SLOW_SUCCESSOR_MARGIN_NS);
             }
             excess.update(excessNs + reachNs > marginNs && !replica.detector.isResuming(nowNs), nowNs);

@@ -171,6 +171,35 @@ class HandoverRuleTest {
     }
 
     @Test
+    void replacesLeaderThatMissesGatewayWhileEveryDiskIsSlow() {
+        cluster.setLoadIntervalNs(20 * MS);
+        cluster.simulator.getNodes().forEach(node -> node.getDisk().setExtraLatencyNs(60 * MS));
+        cluster.runFor(3000 * MS);
+        int cutOffLeader = cluster.findLeader();
+
+        cluster.getLog(cluster.findFollower(1)).setReachableClientCount(1);
+
+        assertThat(cluster.waitForLeaderOtherThan(cutOffLeader)).isLessThan(1000 * MS);
+    }
+
+    @Test
+    void replacesLeaderWithSlowNetworkWhileOnlyTheOtherDisksAreSlow() {
+        cluster.setLoadIntervalNs(20 * MS);
+        IntStream.range(1, cluster.size)
+                .map(cluster::findFollower)
+                .forEach(member -> cluster.getNode(member).getDisk().setExtraLatencyNs(60 * MS));
+        cluster.runFor(3000 * MS);
+        assertThat(cluster.findLeader()).isEqualTo(leader);
+
+        for (int delayMs = 5; delayMs <= 150; delayMs += 5) {
+            network.setEgressConditions(cluster.getNode(leader), LinkConditions.IDEAL.withDelayNs(delayMs * MS));
+            cluster.runFor(20 * MS);
+        }
+
+        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(1000 * MS);
+    }
+
+    @Test
     void replacesLeaderWhoseDiskAloneStaysHungAfterSharedStall() {
         cluster.setLoadIntervalNs(20 * MS);
         cluster.simulator.getNodes().forEach(node -> node.getDisk().getFaults().hangOperations("", DiskOperation.SYNC));
