@@ -46,6 +46,7 @@ final class StateLifecycle implements Agent {
 
     private final Environment environment;
     private final Disk disk;
+    private final DownloadPlanner downloadPlanner;
     private final EngineConfig config;
     private final EngineListener listener;
     private final ChunkAllocator allocator;
@@ -79,6 +80,7 @@ final class StateLifecycle implements Agent {
         this.environment = environment;
         this.disk = environment.getDisk();
         this.config = config;
+        this.downloadPlanner = new DownloadPlanner(disk, config.store());
         this.listener = listener;
         this.allocator = allocator;
         this.blockPool = new BlockPool(allocator, config.snapshot());
@@ -273,8 +275,7 @@ final class StateLifecycle implements Agent {
     void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
         submitTask(snapshotWorker, () -> SpareImage.deleteFile(disk, snapshot), () -> {});
         Set<FileExtent> scrubbedFiles = Set.copyOf(state.store.getWrittenExtents());
-        computeInBackground(
-                () -> new DownloadPlanner(disk, config.store()).planDownload(snapshot, scrubbedFiles), onPrepared);
+        computeInBackground(() -> downloadPlanner.planDownload(snapshot, scrubbedFiles), onPrepared);
     }
 
     void verifySnapshot(List<FileExtent> snapshot, List<String> stagedPaths, Consumer<SnapshotCheck> onVerified) {

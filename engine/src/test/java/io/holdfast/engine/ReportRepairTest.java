@@ -14,6 +14,8 @@ import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
@@ -21,6 +23,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -91,6 +94,21 @@ class ReportRepairTest {
             assertThat(damaged.absent.readStoredReports()).isEqualTo(peer.absent.getReports());
             assertThat(damaged.busy.readStoredReports()).isEqualTo(peer.busy.readStoredReports());
             assertThat(damaged.busy.resendAll()).isEqualTo(peer.busy.resendAll());
+        }
+    }
+
+    @Test
+    void findsAndRepairsZeroedLastRecordOfEachFullSegment() {
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        assertThat(snapshot).hasSizeGreaterThan(4);
+
+        for (FileExtent segment : snapshot.subList(1, snapshot.size() - 1)) {
+            ByteBuffer expected = damaged.readFile(segment);
+            damaged.zeroLastRecord(segment);
+
+            assertThat(damaged.fixture.scrubFiles()).as(segment.path()).isPositive();
+            damaged.repairFrom(peer);
+            assertThat(damaged.readFile(segment)).isEqualTo(expected);
         }
     }
 
@@ -261,6 +279,37 @@ class ReportRepairTest {
         assertThat(damaged.fixture.restoreSnapshot(oldSnapshot)).isTrue();
 
         assertThat(damaged.prepareDownload(snapshot)).isEqualTo(expected);
+    }
+
+    @Test
+    void readsNoIntactSegmentAgainForARepeatedDownload() {
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        damaged.restart(List.of());
+        List<FileExtent> heldFiles = damaged.prepareDownload(snapshot);
+
+        damaged.disk.getFaults().failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
+
+        assertThat(damaged.prepareDownload(snapshot)).isNotEmpty().isEqualTo(heldFiles);
+    }
+
+    @Test
+    void rebuildsCompactedFileThatWasRestoredFromItsFullSegment() {
+        ByteBuffer backup = damaged.readFile(damaged.fixture.takeSnapshot().get(1));
+        damaged.reclaimDay();
+        List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
+        FileExtent compacted = snapshot.get(1);
+        assertThat(compacted.path()).matches(SegmentFormat::isCompacted);
+        ByteBuffer expected = damaged.readFile(compacted);
+        try (DiskFile file = damaged.disk.openFile(compacted.path())) {
+            file.write(backup, 0);
+            file.sync();
+        }
+
+        damaged.restart(snapshot);
+        damaged.fixture.scrubFiles();
+        damaged.repairFrom();
+
+        assertThat(damaged.readFile(compacted)).isEqualTo(expected);
     }
 
     @Test
@@ -445,6 +494,21 @@ class ReportRepairTest {
                 case 1 -> disk.markBadBlock(extent.path(), position);
                 case 2 -> disk.truncateFile(extent.path(), position);
                 default -> disk.removeFiles(extent.path());
+            }
+        }
+
+        /** A segment has a header of 24 bytes, and a record a checksum and a length of 4 bytes each. */
+        void zeroLastRecord(FileExtent segment) {
+            ByteBuffer bytes = readFile(segment).order(ByteOrder.LITTLE_ENDIAN);
+            int lastOffset = 0;
+            for (int offset = 24;
+                    offset + 8 <= bytes.limit() && bytes.getInt(offset + 4) > 0;
+                    offset += 8 + bytes.getInt(offset + 4)) {
+                lastOffset = offset;
+            }
+            try (DiskFile file = disk.openFile(segment.path())) {
+                file.write(ByteBuffer.allocate(bytes.limit() - lastOffset), lastOffset);
+                file.sync();
             }
         }
 

@@ -5,6 +5,7 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -13,13 +14,16 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the download of a peer's snapshot from needing the space of two states. It blocks. */
+/** Keeps the download of a peer's snapshot from needing the space of two states. It blocks, and belongs to one worker. */
 public final class DownloadPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(DownloadPlanner.class);
 
     private final Disk disk;
     private final StoreConfig config;
     private final SegmentScanner scanner;
+
+    /** The source may replace its snapshot while these are read, so the next attempt must not read them again. */
+    private final Set<FileExtent> verifiedFiles = new HashSet<>();
 
     public DownloadPlanner(Disk disk, StoreConfig config) {
         this.disk = disk;
@@ -36,7 +40,7 @@ public final class DownloadPlanner {
         List<FileExtent> heldFiles = new ArrayList<>();
         long downloadBytes = 0;
         for (FileExtent extent : snapshot) {
-            if (isFullLocalSegment(extent) && (scrubbedFiles.contains(extent) || isIntact(extent))) {
+            if (isFullLocalSegment(extent) && (scrubbedFiles.contains(extent) || verifySegment(extent))) {
                 try (DiskFile file = disk.openFile(extent.path())) {
                     file.sync();
                 }
@@ -62,6 +66,10 @@ public final class DownloadPlanner {
         } catch (UncheckedIOException e) {
             return false;
         }
+    }
+
+    private boolean verifySegment(FileExtent extent) {
+        return verifiedFiles.contains(extent) || (isIntact(extent) && verifiedFiles.add(extent));
     }
 
     private boolean isIntact(FileExtent extent) {

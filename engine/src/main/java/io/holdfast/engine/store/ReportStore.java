@@ -4,12 +4,14 @@ import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.Stage;
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,7 @@ public final class ReportStore {
     private final Worker writeWorker;
     private final StoreConfig config;
     private final SegmentTable segments;
+    private final ActiveVersion version;
     private final MemoryTail tail;
     private final SegmentWriter writer;
     private final ChecksumQueue checksums = new ChecksumQueue();
@@ -60,6 +63,7 @@ public final class ReportStore {
         this.writeWorker = writeWorker;
         this.config = config;
         this.segments = new SegmentTable(memory, config.segmentSize());
+        this.version = new ActiveVersion(memory);
         long endPosition = segments.getEndPosition();
         this.tail = new MemoryTail(
                 allocator, config.tailSize(), endPosition - endPosition % DiskFile.BLOCK_SIZE, checksums::startChunk);
@@ -89,7 +93,9 @@ public final class ReportStore {
             return appendMessage(paddedMessage, 0, paddedLength, tag);
         }
         int recordSize = RecordFormat.HEADER_SIZE + length;
-        if (recordSize > segmentBytesLeft) {
+        // From cluster version 4, no record starts so near the end that zeros in its place would pass for padding.
+        if (recordSize > segmentBytesLeft
+                || (segmentBytesLeft < RecordFormat.MAX_SIZE && version.isAtLeast(ClusterVersion.V4))) {
             startSegment();
         }
         long locator = Locator.packLocator(tail.getEndPosition(), length);
@@ -449,6 +455,9 @@ public final class ReportStore {
     private void startSegment() {
         tail.appendBytes(PADDING, 0, segmentBytesLeft);
         long segmentIndex = tail.getEndPosition() / config.segmentSize();
+        if (version.isAtLeast(ClusterVersion.V4)) {
+            segments.markFixedEnd(segmentIndex - 1);
+        }
         DirectBuffer header = new UnsafeBuffer(SegmentFormat.encodeHeader(segmentIndex, config.segmentSize()));
         tail.appendBytes(header, 0, SegmentFormat.HEADER_SIZE);
         segmentBytesLeft = config.segmentSize() - SegmentFormat.HEADER_SIZE;

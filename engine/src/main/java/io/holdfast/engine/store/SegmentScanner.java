@@ -67,11 +67,19 @@ public final class SegmentScanner {
     /** Passes on the intact records of one file that overlap {@code range}. */
     void readRecords(String path, PositionRange range, RecordHandler handler) {
         selectFile(path);
-        if (SegmentFormat.isCompacted(path)) {
+        if (SegmentFormat.isCompacted(path) && !isUncompacted(path)) {
             scanEntries(range, handler);
         } else {
             scanRecords(range, handler);
         }
+    }
+
+    /** Tells whether a record follows the header, as in a compacted file that was restored from an earlier backup. */
+    boolean isUncompacted(String path) {
+        selectFile(path);
+        long position = SegmentFormat.parseSegmentIndex(path) * segmentSize + SegmentFormat.HEADER_SIZE;
+        return format.findRecord(records.getBuffer(), records.loadBytes(SegmentFormat.HEADER_SIZE), position)
+                != RecordFormat.NO_RECORD;
     }
 
     private List<String> listFileNames() {

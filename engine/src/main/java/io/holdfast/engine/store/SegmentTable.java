@@ -17,6 +17,9 @@ public final class SegmentTable {
     private static final int DAY_START_POSITION = 5;
     private static final int COLUMN_COUNT = 6;
 
+    /** Its first column is 0, or 1 plus the index of the first segment that has ended under cluster version 4. */
+    private static final int FIXED_END_ROW = 1;
+
     private final LongTable header;
     private final LongTable markPasses;
     private final LongTable purgedBytes;
@@ -82,6 +85,19 @@ public final class SegmentTable {
 
     public void addPurgedRecord(long locator) {
         purgedBytes.addValue(Locator.getPosition(locator) / segmentSize, 0, RecordFormat.getSize(locator));
+    }
+
+    /** Tells whether the segment ended as soon as the longest record did not fit, whatever the next one's length. */
+    boolean hasFixedEnd(long segmentIndex) {
+        long successorIndex = header.getValue(FIXED_END_ROW, 0);
+        return successorIndex != 0 && segmentIndex + 1 >= successorIndex;
+    }
+
+    /** Also covers every later segment. */
+    void markFixedEnd(long segmentIndex) {
+        if (!hasFixedEnd(segmentIndex)) {
+            header.setValue(FIXED_END_ROW, 0, segmentIndex + 1);
+        }
     }
 
     long getPurgedBytes(long segmentIndex) {

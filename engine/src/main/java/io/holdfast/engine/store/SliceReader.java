@@ -35,7 +35,7 @@ public final class SliceReader {
         long tailPosition = Math.max(store.getReadablePosition(), range.getFirstRecordPosition());
         long tailEnd = range.end() + SegmentFormat.HEADER_SIZE + RecordFormat.MAX_SIZE;
         byte[] tailBytes = tailPosition < tailEnd ? store.copyTail(tailPosition, tailEnd) : new byte[0];
-        Scan scan = new Scan(range, handler);
+        Scan scan = new Scan(range, store.getSegments().hasFixedEnd(range.start() / segmentSize), handler);
         store.getPurgedRecords()
                 .forEachRecord(
                         new PositionRange(range.start(), tailEnd),
@@ -61,11 +61,13 @@ public final class SliceReader {
     /** Gets the intact records in and around the range, in rising order. */
     private final class Scan implements RecordHandler {
         final PositionRange range;
+        final boolean hasFixedEnd;
         final MessageHandler handler;
         final NavigableMap<Long, Integer> purgedSessionIds = new TreeMap<>();
         long nextPosition;
 
-        Scan(PositionRange range, MessageHandler handler) {
+        Scan(PositionRange range, boolean hasFixedEnd, MessageHandler handler) {
+            this.hasFixedEnd = hasFixedEnd;
             this.range = range;
             this.handler = handler;
             nextPosition =
@@ -96,9 +98,10 @@ public final class SliceReader {
         /** Returns whether the record is the next one of the range. */
         boolean advancePast(long locator) {
             long position = Locator.getPosition(locator);
-            // Zeros at the end of a segment are padding only if the next segment's first record did not fit there.
+            // Zeros at the end of a segment are padding only if the longest or the next record did not fit there.
+            int requiredSize = hasFixedEnd ? RecordFormat.MAX_SIZE : RecordFormat.getSize(locator);
             boolean followsPadding = position % segmentSize == SegmentFormat.HEADER_SIZE
-                    && position - SegmentFormat.HEADER_SIZE - nextPosition < RecordFormat.getSize(locator);
+                    && position - SegmentFormat.HEADER_SIZE - nextPosition < requiredSize;
             if (!followsPadding) {
                 skipTo(position);
             }

@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import io.holdfast.platform.FileExtent;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ final class SliceRepair {
     void readLocalRecords(SegmentScanner scanner) {
         if (compactedFile == null) {
             scanner.readLocalRecords(range, records);
+        } else if (scanner.isUncompacted(compactedFile.path())) {
+            missingLocators = scannedLocators.longStream().sorted().toArray();
+            scanner.readRecords(compactedFile.path(), range, this::addRecordIfNeeded);
         } else {
             scanner.readRecords(compactedFile.path(), range, records);
         }
@@ -68,19 +72,21 @@ final class SliceRepair {
                 .toArray();
     }
 
-    /** A compacted file has no room for the reclaimed records that a peer may still hold. */
     void addRecords(byte[] encodedRecords) {
-        RecordSet.decodeRecords(encodedRecords, (locator, buffer, offset) -> {
-            if (compactedFile == null
-                    ? range.overlapsRecord(locator)
-                    : Arrays.binarySearch(missingLocators, locator) >= 0
-                            || (Locator.getPosition(locator) >= denseRange.start()
-                                    && range.overlapsRecord(locator)
-                                    && Arrays.binarySearch(purgedLocators, locator) < 0)) {
-                hasFetchedRecord |= !records.hasRecord(locator);
-                records.onRecord(locator, buffer, offset);
-            }
-        });
+        RecordSet.decodeRecords(encodedRecords, this::addRecordIfNeeded);
+    }
+
+    /** A compacted file has no room for the reclaimed records that a peer or a backup may still hold. */
+    private void addRecordIfNeeded(long locator, DirectBuffer buffer, int offset) {
+        if (compactedFile == null
+                ? range.overlapsRecord(locator)
+                : Arrays.binarySearch(missingLocators, locator) >= 0
+                        || (Locator.getPosition(locator) >= denseRange.start()
+                                && range.overlapsRecord(locator)
+                                && Arrays.binarySearch(purgedLocators, locator) < 0)) {
+            hasFetchedRecord |= !records.hasRecord(locator);
+            records.onRecord(locator, buffer, offset);
+        }
     }
 
     /** Continues after {@code lostRange}, of which every peer has supplied all that it has. */
