@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +33,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final String LOCK_FILE = ".lock";
     private static final String PROBE_FILE = ".direct-io-probe";
+    private static final String MOVED_FILE = "move.tmp";
     private static final int LOCK_ATTEMPT_COUNT = 100;
     private static final long LOCK_RETRY_DELAY_NS = 20_000_000;
     private static final FileAttribute<?> FILE_MODE =
@@ -122,7 +125,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         Path target = resolvePath(targetPath);
         try {
             createParentDirectory(target);
-            Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+            moveFile(resolvePath(sourcePath), target);
         } catch (IOException e) {
             throw describeFailure("rename " + sourcePath + " to", target, e);
         }
@@ -189,6 +192,21 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {
         return new UncheckedIOException("cannot " + operation + " " + path + ": " + cause, cause);
+    }
+
+    /** A subdirectory may be on another file system. Then {@code source} stays until {@code target} is durable. */
+    private static void moveFile(Path source, Path target) throws IOException {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (AtomicMoveNotSupportedException e) {
+            Path copy = Files.copy(source, target.resolveSibling(MOVED_FILE), StandardCopyOption.REPLACE_EXISTING);
+            try (FileChannel channel = FileChannel.open(copy, WRITE)) {
+                channel.force(true);
+            }
+            Files.move(copy, target, StandardCopyOption.ATOMIC_MOVE);
+            forceDirectory(Objects.requireNonNull(target.getParent()));
+            Files.delete(source);
+        }
     }
 
     /** Retries for 2 s, because the kernel frees a killed process's memory before it releases its locks. */

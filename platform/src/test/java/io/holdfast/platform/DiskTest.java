@@ -3,6 +3,7 @@ package io.holdfast.platform;
 import static io.holdfast.platform.DiskFile.BLOCK_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.holdfast.platform.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,26 @@ final class DiskTest {
     @Test
     void simulatedDiskAgreesWithTheFileSystem() {
         assertThat(runRandomOperations(new SimulatedDisk(1))).isEqualTo(runRandomOperations(disk));
+    }
+
+    @Test
+    void renamesFileIntoSubdirectoryOnAnotherFileSystem() throws IOException {
+        Path memoryDirectory = Path.of("/dev/shm");
+        assumeTrue(Files.isWritable(memoryDirectory));
+        Path volume = Files.createTempDirectory(memoryDirectory, "holdfast-");
+        try {
+            Files.createSymbolicLink(directory.resolve("state"), volume);
+            Files.writeString(volume.resolve("target"), "old content");
+            Files.writeString(directory.resolve("source"), "new");
+
+            disk.renameFile("source", "state/target");
+
+            assertThat(volume.resolve("target")).hasContent("new");
+            assertThat(disk.listFiles("state")).containsExactly("target");
+            assertThat(disk.hasFile("source")).isFalse();
+        } finally {
+            IoUtil.delete(volume.toFile(), false);
+        }
     }
 
     @Test
