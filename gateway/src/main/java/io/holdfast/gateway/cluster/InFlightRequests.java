@@ -142,7 +142,7 @@ final class InFlightRequests {
             if (isOrderRequest(number)) {
                 int offset = getOffset(number) + HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset();
                 long receipt = getBuffer().getLong(offset);
-                bytes.getBuffer().putLong(offset, number <= sentNumber ? Receipt.markResubmitted(receipt) : receipt);
+                bytes.getBuffer().putLong(offset, Receipt.markResubmitted(receipt));
                 firstReceivedNs = Math.min(firstReceivedNs, Receipt.getTimeNs(receipt));
             }
         }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.gateway.fixture.SbeMessages;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
@@ -24,7 +26,10 @@ class InFlightRequestsTest {
     private static final int MAX_COUNT = 256;
     private static final int MAX_BATCH_LENGTH = 1024;
     private static final UnsafeBuffer ORDER = SbeMessages.encodeMessage(
-            new OrderRequestEncoder(), order -> order.sessionId(7).clOrdId("X"));
+            new OrderRequestEncoder(),
+            order -> order.sessionId(7)
+                    .receipt(Receipt.packReceipt(SimulatedNode.START_EPOCH_NS, 0))
+                    .clOrdId("X"));
 
     private final InFlightRequests requests = new InFlightRequests(MAX_COUNT, MAX_BATCH_LENGTH);
     private final RecordingLink link = new RecordingLink();
@@ -62,6 +67,23 @@ class InFlightRequestsTest {
             assertThat(requests.sendBatches(link)).isEqualTo(20);
         }
         assertThat(link.numbers).isEqualTo(listRange(11, 210));
+    }
+
+    @Test
+    void marksRequestThatWaitedBehindTheSlicesOfAnEarlierRewind() {
+        addOrders(100);
+        requests.sendBatches(new RecordingLink());
+        requests.rewindTransmission();
+        addOrders(1);
+        requests.sendBatches(new RecordingLink());
+
+        requests.rewindTransmission();
+        requests.commitThrough(100);
+        requests.sendBatches(link);
+
+        assertThat(SbeMessages.decodeMessages(link.items, OrderRequestDecoder::new))
+                .extracting(order -> Receipt.isResubmitted(order.receipt()))
+                .containsExactly(true);
     }
 
     @Test
