@@ -62,6 +62,12 @@ record FailoverLogs(List<MatchResult> elections, List<MatchResult> settlements) 
                 .findFirst();
     }
 
+    /** Tells whether another matcher than {@code matcher} won the last election before {@code time}. */
+    boolean wasReplacedBefore(NodeId matcher, Instant time) {
+        List<MatchResult> earlierElections = listElections(Instant.EPOCH, time);
+        return !earlierElections.isEmpty() && !hasWinner(earlierElections.getLast(), matcher);
+    }
+
     /** Returns each gateway's value of {@code field} for the failover that followed {@code election}. */
     LongStream getGatewayValues(MatchResult election, String field) {
         return settlements.stream()

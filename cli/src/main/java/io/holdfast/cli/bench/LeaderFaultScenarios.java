@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class LeaderFaultScenarios {
     /** A fault outlasts its window until the leader is replaced, by at most this. It exceeds the response deadline. */
     private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Duration QUIET_WARM_UP = Duration.ofSeconds(1);
 
     private final Bench bench;
@@ -83,8 +85,8 @@ final class LeaderFaultScenarios {
 
     private void measureFaults(Figures figures, LoadOptions.Builder plan, List<LeaderFault> faults) {
         List<LeaderFaultFigures.Trial> trials = new ArrayList<>();
-        Measurement measurement =
-                bench.measureLoad(figures, plan, steps -> faults.forEach(fault -> trials.add(runTrial(steps, fault))));
+        Measurement measurement = bench.measureLoad(
+                figures, plan, steps -> faults.forEach(fault -> trials.add(runValidTrial(steps, fault))));
         LeaderFaultFigures results = new LeaderFaultFigures(measurement, trials);
         results.addFigures(figures);
         if (distantMatcher != null) {
@@ -93,7 +95,19 @@ final class LeaderFaultScenarios {
         bench.saveFile(figures, "svg", results::formatPlot);
     }
 
-    private LeaderFaultFigures.Trial runTrial(Steps steps, LeaderFault fault) {
+    /** Repeats a trial whose fault hit a follower, because an election came between the query and the fault. */
+    private LeaderFaultFigures.Trial runValidTrial(Steps steps, LeaderFault fault) {
+        for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+            Optional<LeaderFaultFigures.Trial> trial = runTrial(steps, fault);
+            if (trial.isPresent()) {
+                return trial.get();
+            }
+        }
+        throw new CommandException(
+                "the leader changed just before each of " + MAX_ATTEMPT_COUNT + " faults of kind " + fault);
+    }
+
+    private Optional<LeaderFaultFigures.Trial> runTrial(Steps steps, LeaderFault fault) {
         steps.runNoFaultSteps(fault.getWindow());
         NodeId matcher = fault == LeaderFault.DISTANT_LEADER && distantMatcher != null
                 ? distantMatcher
@@ -116,6 +130,9 @@ final class LeaderFaultScenarios {
                 cluster.waitUntilCaughtUp(matcher);
             }
         });
-        return trial;
+        return fault != LeaderFault.DISTANT_LEADER
+                        && FailoverLogs.readElections(cluster).wasReplacedBefore(matcher, startTime)
+                ? Optional.empty()
+                : Optional.of(trial);
     }
 }
