@@ -9,6 +9,7 @@ import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are virtual, so the limits test the protocol's steps and not the machine. */
@@ -186,13 +187,27 @@ class ElectionTest {
         assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(100 * MS);
     }
 
-    @Test
-    void yieldsOnceWhenEveryWriteIsSlow() {
-        cluster.getNode(leader).getDisk().setExtraLatencyNs(15 * MS);
+    /**
+     * A write of 25 ms exceeds the margin while it lasts. One of 15 ms does so too briefly, and counts with the third
+     * sample of the median. The samples are four such writes apart.
+     */
+    @ParameterizedTest
+    @CsvSource({"25, 100", "15, 200"})
+    void yieldsOnceWhenEveryWriteIsSlow(int latencyMs, int timeoutMs) {
+        for (int seed = 0; seed < 40; seed++) {
+            SimulatedCluster seeded = SimulatedCluster.startLoaded(seed, 5);
+            int oldLeader = seeded.findLeader();
+            long oldTerm = seeded.getLog(oldLeader).getTerm();
+            seeded.getNode(oldLeader).getDisk().setExtraLatencyNs(latencyMs * MS);
 
-        assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(100 * MS);
-        cluster.runFor(1000 * MS);
-        assertLeader(cluster.findLeader(), term + 1);
+            assertThat(seeded.waitForLeaderOtherThan(oldLeader))
+                    .as("seed %d", seed)
+                    .isLessThan(timeoutMs * MS);
+            seeded.runFor(1000 * MS);
+            assertThat(seeded.getLog(seeded.findLeader()).getTerm())
+                    .as("seed %d", seed)
+                    .isEqualTo(oldTerm + 1);
+        }
     }
 
     @Test
