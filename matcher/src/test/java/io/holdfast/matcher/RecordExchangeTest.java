@@ -6,15 +6,27 @@ import static io.holdfast.matcher.TestCluster.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.StorageSettings;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.StoredRecordsEncoder;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,10 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged reports from before the snapshot, which no log can regenerate. */
 class RecordExchangeTest {
+    private static final int ENGINE_LOOP = 0;
     private static final int ORDER_COUNT = 3000;
     private static final String SEGMENT = "state/reports-000000000000.dat";
 
-    private final TestCluster cluster = new TestCluster();
+    private final Map<Integer, Link> linksOfFirstMatcher = new HashMap<>();
+    private final TestCluster cluster = new TestCluster(null, this::createLinkRecordingLog);
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
     private final int epoch = gateway.logOn(0, 1);
     private ByteBuffer expectedSegment;
@@ -76,6 +90,21 @@ class RecordExchangeTest {
         cluster.getNode(2).start();
         cluster.simulator.runFor(2 * SECOND_NS);
 
+        assertRepairedDurably();
+    }
+
+    @Test
+    void repeatsRequestThatStalledEngineHasDropped() {
+        cluster.getNode(2).kill();
+        cluster.getNode(1).pauseLoop(ENGINE_LOOP, 3 * SECOND_NS);
+        Link link = linksOfFirstMatcher.get(1);
+        fillEngineInput(link);
+
+        cluster.getNode(0).getDisk().flipBit(SEGMENT, 100, 0);
+        gateway.subscribe(0, 0, epoch, 1);
+        cluster.simulator.runFor(8 * SECOND_NS);
+
+        assertThat(link.isOpen()).isTrue();
         assertRepairedDurably();
     }
 
@@ -142,6 +171,33 @@ class RecordExchangeTest {
 
         tolerant.waitUntil(() -> tolerant.getMatcher(2).getMetrics().getNodeState() == NodeState.FOLLOWER);
         assertThat(tolerant.getNodes()).allMatch(SimulatedNode::isRunning);
+    }
+
+    private ReplicatedLog createLinkRecordingLog(
+            RaftConfig config, Environment environment, Transport transport, StateMachine stateMachine) {
+        RaftLog log = new RaftLog(config, environment, transport, stateMachine);
+        return (ReplicatedLog) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, (_, method, arguments) -> {
+                    if (config.selfIndex() == 0
+                            && method.getName().equals("onLinkOpened")
+                            && arguments[0] instanceof Link link) {
+                        linksOfFirstMatcher.put(link.getPeer().index(), link);
+                    }
+                    return method.invoke(log, arguments);
+                });
+    }
+
+    /** Sends more unsolicited answers than the peer keeps for its engine. */
+    private void fillEngineInput(Link link) {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[2048]);
+        int length = new StoredRecordsEncoder()
+                .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
+                .putRecords(new byte[1024], 0, 1024)
+                .limit();
+        for (int byteCount = 0; byteCount < 3 * Link.MAX_MESSAGE_LENGTH; byteCount += length) {
+            assertThat(link.offer(message, 0, length)).isTrue();
+            cluster.simulator.runFor(SECOND_NS / 10_000);
+        }
     }
 
     private void assertRepairedDurably() {

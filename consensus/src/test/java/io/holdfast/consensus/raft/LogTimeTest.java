@@ -159,6 +159,34 @@ class LogTimeTest {
         assertLogTimeIsTrue(cluster);
     }
 
+    /** During the pause, the fast member continues the agreed time at the rate of its own monotonic clock. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void ignoresFastMonotonicClockAfterPauseOfTheOnlyRightOne(int distanceFromLeader) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        SimulatedNode fast = cluster.getNode(cluster.findFollower(distanceFromLeader));
+        SimulatedNode paused = cluster.getNode(cluster.findFollower(2 - distanceFromLeader));
+        SimulatedNode killed = cluster.getNode(cluster.findFollower(1));
+        runWithFastClocks(cluster, fast);
+        killed.kill();
+        runWithFastClocks(cluster, fast);
+
+        paused.pause();
+        runWithFastClocks(cluster, fast);
+        paused.resume();
+        runWithFastClocks(cluster, fast);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
+    /** Runs for 3 s, in which both clocks of {@code node} gain 8%. */
+    private static void runWithFastClocks(SimulatedCluster cluster, SimulatedNode node) {
+        for (int step = 0; step < 240; step++) {
+            node.advanceClocks(MS);
+            cluster.runFor(25 * MS / 2);
+        }
+    }
+
     private static void runWithDrift(SimulatedCluster cluster, SimulatedNode node, int driftPercent) {
         for (int step = 0; step < 30; step++) {
             node.shiftWallClock(driftPercent * MS);

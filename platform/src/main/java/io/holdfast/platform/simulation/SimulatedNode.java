@@ -139,6 +139,14 @@ public final class SimulatedNode {
         wallClockOffsetNs += deltaNs;
     }
 
+    /** Advances the wall clock and the monotonic clock by {@code deltaNs}, as a fast oscillator or a slew does. */
+    public void advanceClocks(long deltaNs) {
+        shiftWallClock(deltaNs);
+        if (process != null) {
+            process.advanceNanoTime(deltaNs);
+        }
+    }
+
     /** Replaces the default of {@link Environment#getMaxHeapBytes}. */
     public void setMaxHeapBytes(long byteCount) {
         maxHeapBytes = OptionalLong.of(byteCount);

@@ -15,7 +15,7 @@ final class SimulatedProcess implements Clock {
     private final Simulator simulator;
     private final SimulatedNode node;
     private final RandomGenerator random;
-    private final long clockOriginNs;
+    private long clockOriginNs;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
@@ -38,6 +38,10 @@ final class SimulatedProcess implements Clock {
     @Override
     public long getEpochNanos() {
         return node.getEpochNanos();
+    }
+
+    void advanceNanoTime(long deltaNs) {
+        clockOriginNs += deltaNs;
     }
 
     long toSimulatorTimeNs(long processTimeNs) {
