@@ -84,6 +84,15 @@ final class CancelBarriers {
         markUnswept(sessionId, counters.getLastOrderId(), instrument, side);
     }
 
+    /** Tells whether earlier mass cancels of exactly this {@code instrument} cover {@code orderId} on all selected sides. */
+    boolean hasMassCancelBarrier(int sessionId, int instrument, byte side, long orderId) {
+        RecordTable table = instrument == 0 ? sessionBarriers : instrumentRecords;
+        int record = instrument == 0 ? sessionId : findInstrumentRecord(sessionId, instrument);
+        return (instrument == 0 || record != 0)
+                && (!FixCodes.selectsSide(side, true) || orderId < table.getLong(record, BUY_BARRIER))
+                && (!FixCodes.selectsSide(side, false) || orderId < table.getLong(record, SELL_BARRIER));
+    }
+
     void addDisconnectBarrier(int sessionId) {
         addSessionBarrier(sessionId, DISCONNECT_BARRIER);
     }

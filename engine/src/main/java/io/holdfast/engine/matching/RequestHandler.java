@@ -385,6 +385,15 @@ class RequestHandler {
 
     private void handleMassCancel(Request request, int hash) {
         Reason reason = validator.validateMassRequest(request, request.instrument);
+        if (reason == Reason.NONE && state.hasUnstoredAnswer(request) && state.isVersion4Active()) {
+            // Only a refused request may leave its ClOrdID free. A session without new orders has each scope stored
+            // once.
+            if (mayCancelOrders(request)) {
+                request.refusal = Reason.NONE;
+            } else {
+                reason = Reason.NO_MATCHING_ORDERS;
+            }
+        }
         if (!state.hasUnstoredAnswer(request) || !state.isVersion4Active()) {
             storeClOrdId(request, hash, 0);
         }
@@ -399,6 +408,16 @@ class RequestHandler {
         }
         reports.reportMassCancel(request, addMassCancelBarrier(request), Reason.NONE);
         sweeps.startSweep(request.sessionId);
+    }
+
+    private boolean mayCancelOrders(Request massCancel) {
+        int sessionId = massCancel.sessionId;
+        return state.sessionOrders.getOrderCount(sessionId) > 0
+                && !state.barriers.hasMassCancelBarrier(
+                        sessionId,
+                        massCancel.instrument == null ? 0 : massCancel.instrument.index(),
+                        massCancel.side,
+                        orders.getOrderId(state.sessionOrders.getLastOrder(sessionId)));
     }
 
     /** Returns the OrderID of the mass cancel. */
