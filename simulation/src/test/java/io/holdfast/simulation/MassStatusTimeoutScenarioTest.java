@@ -67,6 +67,28 @@ class MassStatusTimeoutScenarioTest extends RestingOrderScenario {
         assertThat(broker.listMessages("35=j")).isEmpty();
     }
 
+    @Test
+    void takesNoAnswerFromBeforeAResetForThatOfALaterRequest() {
+        sendQueuedRequests(/* hasLaterRequest= */ true);
+        SimulatedOperator.setDraining(simulator, cluster.gateways.getFirst(), /* isDraining= */ true, 90);
+        cluster.waitUntil("the Logout", () -> !broker.listMessages("35=5").isEmpty());
+        broker.disconnect();
+        logOn(/* isAtBackup= */ true, /* isReset= */ true);
+        cluster.matchers.forEach(matcher -> simulator
+                .getNetwork()
+                .setLinkConditions(
+                        cluster.gateways.getLast().node,
+                        matcher.node,
+                        LinkConditions.IDEAL.withDelayNs(200 * MILLISECOND_NS)));
+
+        broker.sendMessage("F", "11=C|41=X" + BUY);
+        simulator.runFor(100 * MILLISECOND_NS);
+        startOutage();
+        simulator.runFor(800 * MILLISECOND_NS);
+
+        assertThat(broker.listMessages("11=C")).singleElement().asString().contains("|150=6|");
+    }
+
     /** Each request takes a pass over 20,000 orders, and selects none. */
     private void sendQueuedRequests(boolean hasLaterRequest) {
         startVenue(ClusterVersion.LATEST);

@@ -244,6 +244,18 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void executesAMassCancelOnceBeyondTheAllowance() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+
+        heavy.sendMessage("q", "11=Q|530=7");
+
+        assertThat(venue.receiveMessages(heavy, 2).getFirst()).contains("|531=7|");
+        assertThat(venue.exchangeMessage(heavy, "q|97=Y|11=Q|530=7")).contains("|531=0|", "ClOrdID");
+        assertThat(venue.exchangeMessage(heavy, "q|11=FUTILE|530=7")).contains("|531=0|", "No open order");
+    }
+
+    @Test
     void restrictsTheFirmWhoseReplacesFillTheMemory() {
         LimitedVenue small = new LimitedVenue(24 << 20, 0, SessionLimits.NONE);
         ScriptedBroker replacing = small.logOn(0);
@@ -265,8 +277,18 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void keepsTheFieldsOfACancelWhileTheDiskHasRoomForThoseOfAllCancels() {
+        venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
+        floodUntilRefusalsAreUnstored();
+
+        String cancel = addRoutingField(formatCancel("C1", "A1")) + "|453=1|448=TRADER|447=D|452=12";
+
+        assertThat(venue.exchangeMessage(heavy, cancel)).contains("|150=4|", "|57=D", "|448=TRADER|");
+    }
+
+    @Test
     void keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel() {
-        venue.exchangeMessages(heavy, 2, index -> formatOrder("A" + index));
+        venue.exchangeMessages(heavy, 10_000, index -> formatOrder("A" + index));
         floodUntilRefusalsAreUnstored();
         String parties = "|453=1|448=TRADER|447=D|452=12";
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0") + parties))

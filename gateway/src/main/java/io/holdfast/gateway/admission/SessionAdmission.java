@@ -181,6 +181,10 @@ public final class SessionAdmission {
         return venue.isCritical() && isRestricted(nowNs) && !firm.hasReserve();
     }
 
+    public boolean mustOmitCancelFields(long nowNs) {
+        return !venue.keepsCancelFields && isStorageUsedUp(nowNs);
+    }
+
     /** Tells whether an answer that changes no order may be stored. */
     public boolean tryReserveAnswer(long nowNs) {
         return !isRestricted(nowNs) || firm.tryReserveAnswer();

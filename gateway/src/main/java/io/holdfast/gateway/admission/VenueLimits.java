@@ -15,6 +15,8 @@ public final class VenueLimits {
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
+    boolean keepsCancelFields;
+
     private boolean isExhausted;
     private boolean isCritical;
     private long maxBacklogBytes = Long.MAX_VALUE;
@@ -43,6 +45,7 @@ public final class VenueLimits {
         reserveUseCount = isExhausted && nowNs < expiryNs ? reserveUseCount : 0;
         expiryNs = nowNs + VALIDITY_NS;
         isExhausted = state.exhausted() == Flag.TRUE;
+        keepsCancelFields = state.keepsCancelFields() == Flag.TRUE;
         isCritical = state.critical() == Flag.TRUE;
         maxBacklogBytes = state.maxBacklogBytes() > 0 ? state.maxBacklogBytes() : Long.MAX_VALUE;
         byte[] bitmap = new byte[state.restrictedSessionsLength()];

@@ -169,7 +169,7 @@ final class OrderFlow {
                 .putLong(
                         offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
-        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && isStorageUsedUp()) {
+        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && admission.mustOmitCancelFields(clock.getNowNs())) {
             length = AttributeTruncation.truncateAttributes(queue.getBuffer(), offset);
         }
         int sizeBefore = queue.getSizeBytes();
@@ -212,10 +212,15 @@ final class OrderFlow {
         }
         admission.onReport(report, clock.getNowNs());
         long answeredSeqNum = report.inboundSeqNum();
-        lastAnsweredSeqNum = Math.max(lastAnsweredSeqNum, answeredSeqNum);
         if (WaitingMassQueries.isMassQuery(report.requestType())) {
             massQueries.removeRequest(answeredSeqNum);
             restartMassQueryTimeout();
+            // A mass query outlasts its connection, so its number may be from before a reset.
+            if (!isQueuedMassQuery(answeredSeqNum)) {
+                return;
+            }
+        } else {
+            lastAnsweredSeqNum = Math.max(lastAnsweredSeqNum, answeredSeqNum);
         }
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
             metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
@@ -321,6 +326,13 @@ final class OrderFlow {
     boolean isHeadAnswered() {
         int gapIndex = findGapIndex(queue.getHeadSeqNum());
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
+    }
+
+    private boolean isQueuedMassQuery(long seqNum) {
+        int offset = queue.findTransmittedRequest(seqNum);
+        return offset >= 0
+                && WaitingMassQueries.isMassQuery(RequestType.get(queue.getBuffer()
+                        .getByte(offset + Messages.HEADER_LENGTH + OrderRequestEncoder.requestTypeEncodingOffset())));
     }
 
     private boolean hasUnansweredMassQuery() {

@@ -131,7 +131,11 @@ public final class BudgetMonitor {
         int gatewayCount =
                 configuredGateways.mergeWith(engine.getSessions().getGateways()).countMembers();
         publisher.broadcastRestrictions(
-                restrictedSessions, usedFraction, usage.computeMaxBacklogBytes(budget, gatewayCount), nowNs);
+                restrictedSessions,
+                usedFraction,
+                usage.computeMaxBacklogBytes(budget, gatewayCount),
+                budget.hasRoomForCancelFields(counters.restingOrderCount()),
+                nowNs);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }

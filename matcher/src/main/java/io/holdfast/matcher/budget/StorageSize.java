@@ -3,6 +3,7 @@ package io.holdfast.matcher.budget;
 import io.holdfast.config.FairShare;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineCounters;
+import io.holdfast.protocol.Messages;
 
 /** An amount of one matcher's memory and disk space: what it has, or what the replicated state needs. */
 record StorageSize(long memoryBytes, long diskBytes) {
@@ -18,6 +19,8 @@ record StorageSize(long memoryBytes, long diskBytes) {
     /** A gateway of a healthy cluster has fewer uncommitted bytes. */
     private static final long MIN_BACKLOG_BYTES = 4 << 20;
 
+    /** Less than an exhausted budget has left. */
+    private static final double CANCEL_FIELDS_FRACTION = 0.04;
     /** The spare segments, and the unused parts of the first and the last one. */
     private static final long EXTRA_LOG_SEGMENT_COUNT = 5;
 
@@ -49,6 +52,11 @@ record StorageSize(long memoryBytes, long diskBytes) {
         double freeDiskBytes = budget.diskBytes * FairShare.CRITICAL_FRACTION - diskBytes;
         double backlogBytes = Math.min(freeMemoryBytes * BACKLOG_FACTOR, freeDiskBytes / BACKLOG_FACTOR);
         return Math.max(MIN_BACKLOG_BYTES, (long) (backlogBytes / Math.max(1, gatewayCount)));
+    }
+
+    /** Tells whether this budget has room for a cancel of each resting order with the longest fields of its own. */
+    boolean hasRoomForCancelFields(long restingOrderCount) {
+        return restingOrderCount * Messages.MAX_ATTRIBUTES_LENGTH <= diskBytes * CANCEL_FIELDS_FRACTION;
     }
 
     double computeMemoryFractionOf(StorageSize budget) {
