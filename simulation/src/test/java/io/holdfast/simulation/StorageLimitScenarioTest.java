@@ -256,6 +256,26 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void sendsTheOutcomesOfCancelsThatAnotherNodeCommitsBeyondTheAllowance() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+        venue.cluster.matchers.forEach(matcher ->
+                venue.simulator.getNetwork().partition(matcher.node, venue.cluster.gateways.getFirst().node));
+        sendRequests(heavy, 2, List.of(formatCancel("C0", "UNKNOWN"), "q|11=C1|530=7")::get);
+        assertThat(venue.receiveMessages(heavy, 2)).allMatch(response -> response.contains("|150=6|"));
+        venue.simulator.runFor(3 * SECOND_NS);
+        assertThat(venue.getLeaderGauge("resting_orders")).isZero();
+
+        venue.cluster.repairAll();
+
+        assertThat(venue.receiveMessages(heavy, 3))
+                .satisfiesExactly(
+                        outcome -> assertThat(outcome).contains("|35=9|", "|11=C0|"),
+                        outcome -> assertThat(outcome).contains("|35=r|", "|11=C1|"),
+                        outcome -> assertThat(outcome).contains("|150=4|", "|11=A0|"));
+    }
+
+    @Test
     void restrictsTheFirmWhoseReplacesFillTheMemory() {
         LimitedVenue small = new LimitedVenue(24 << 20, 0, SessionLimits.NONE);
         ScriptedBroker replacing = small.logOn(0);

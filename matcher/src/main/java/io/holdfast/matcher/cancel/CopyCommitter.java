@@ -17,6 +17,8 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -145,6 +147,7 @@ final class CopyCommitter {
                 } else {
                     nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1);
                     batchLength = Messages.putItem(batch, batchLength, request, 0, request.capacity());
+                    requireStoredOutcome(order, batchLength - request.capacity() + order.offset());
                 }
             }
             byteCount += itemLength;
@@ -200,6 +203,15 @@ final class CopyCommitter {
                 || silenceNs >= OWNER_TIMEOUT_NS
                 || queryTimesNs.get(gatewayIndex) > iterationNs - QUERY_TIMEOUT_NS;
         return mayOvertake && idleNs >= HANDOVER_TIMEOUT_NS ? Action.PROPOSE : Action.RETRY;
+    }
+
+    /** A copy's gateway is cut off or down, and would miss an unstored outcome. {@code batchOffset} is that of the order's block. */
+    private void requireStoredOutcome(OrderRequestDecoder order, int batchOffset) {
+        if (order.refusal() == Reason.STORAGE_BUDGET
+                && Messages.hasUnstoredAnswer(order.requestType(), order.refusal())
+                && !engine.getVenue().getStorageQuota().isRestricted(order.sessionId())) {
+            new OrderRequestEncoder().wrap(batch, batchOffset).refusal(Reason.NONE);
+        }
     }
 
     private boolean areHeldRequests(DirectBuffer requests) {
