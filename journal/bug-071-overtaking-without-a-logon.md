@@ -11,6 +11,11 @@ it, so the wait needed a timeout.
 **Fix.** The leader defers such a copy, and the node goes on with the other sessions' copies. It keeps its file and repeats the
 pass. Only the session's own Logon ends the wait, and it waits for that pass.
 
+**Still open.** A gateway that restarts with a damaged journal submits the held requests after the damage, even if the copies of the
+destroyed ones are on nodes that are down. They may also be lost for good, and the gateway serves nobody until its journal is committed.
+Handing those requests to the matchers as copies would keep the order; that was not built.
+`HeldCopyScenarioTest.keepsTheOrderOfADamagedJournalWhileItsCopiesAreUnreachable` is expected to fail.
+
 **Tests.** In `HeldCopyScenarioTest`: `keepsTheOrderOfCancelsWhoseGatewayStaysSilent`,
 `appliesAnotherSessionsCopyAndLogonWithoutReorderingTheCancels` and `keepsTheOrderOfCopiesOnTwoNodesAfterTheirGatewayHasLostItsDisk`.
 `appliesTheCopiesBehindADamagedOneBeforeTheLogonReply` had relied on the timeout, and now logs on.

@@ -99,6 +99,26 @@ class HeldCopyScenarioTest {
     }
 
     @Test
+    void keepsTheOrderOfADamagedJournalWhileItsCopiesAreUnreachable() {
+        SimulatedNode holder = startNode(3);
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        broker.disconnect();
+        origin.kill();
+        holder.kill();
+        String journal = ScriptedVenue.readFiles(cluster.gateways.getFirst()).getOrDefault("journal", "");
+        origin.getDisk().corruptByte("journal", journal.indexOf("SYM0"));
+
+        origin.start();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(15 * SECOND_NS);
+        holder.start();
+        waitUntilRestingOrderCount(0);
+        broker.logOn(true);
+
+        KnownIssue.expectFailure("but was \"C0\"", () -> assertOutcomes("C0", "C1", "C2"));
+    }
+
+    @Test
     void copiesEarlierCancelsToANodeThatStartsLater() {
         holdCancel(0);
         startNode(0);

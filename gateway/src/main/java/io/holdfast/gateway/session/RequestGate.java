@@ -129,7 +129,8 @@ record RequestGate(
             return refusal;
         }
         if (type != RequestType.REPLACE) {
-            return mayBeRepeat && client.getActiveVersion() >= ClusterVersion.V4
+            return (mayBeRepeat || (type == RequestType.NEW_ORDER && mayReuseClOrdId(message)))
+                            && client.getActiveVersion() >= ClusterVersion.V4
                     ? Reason.STORAGE_REJECTED
                     : sendReject(message, refusal, false);
         }
@@ -161,6 +162,15 @@ record RequestGate(
                         ? orders.getCache().getOpenOrderCount() > 0
                         : orders.mayLeadToOpenOrder(computeKey(message, Tags.ORIG_CL_ORD_ID))
                                 || unansweredIds.containsKey(computeKey(message, Tags.ORIG_CL_ORD_ID)));
+    }
+
+    /** Tells whether the ClOrdID may lead to an open order. The matchers must learn that a refused replace's no longer does. */
+    private boolean mayReuseClOrdId(FixMessage message) {
+        unansweredIds.removeKeysBelow(flow.getFirstSeqNum(Long.MAX_VALUE));
+        long key = computeKey(message, Tags.CL_ORD_ID);
+        return orders.mayLeadToOpenOrder(key)
+                || unansweredIds.containsKey(key)
+                || !orders.hasAllOpenOrders(outbound.getReportIndex());
     }
 
     private void addUnansweredId(FixMessage message) {
