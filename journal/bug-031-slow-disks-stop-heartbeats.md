@@ -15,12 +15,15 @@ takes no number, so it needs no disk. Rejected:
   restart would repeat reports.
 - Trusting the page cache, or the peers' memory. A power loss would reuse numbers.
 - Marking the journal as lost when it turns slow. That mark needs two slow fsyncs itself.
-- SequenceReset without GapFillFlag. A broker with an open gap would skip reports.
+- SequenceReset without GapFillFlag for every broker. A broker with an open gap would skip reports.
 
 The duplicates end after 6 s. A model that tested outages showed that without a bound they kept a broker on a gateway which had
 lost its links and its disk, while its order traded.
 
-By its source, QuickFIX C++ does not restart its timer for a duplicate. For such an engine the bug stays open.
+QuickFIX C++ does not restart its timer for a duplicate, and still disconnected with fsyncs of 1.5 s. It does for a SequenceReset
+without GapFillFlag. So a broker gets that instead, with the number that it expects, if it can have no gap: it has sent a
+TestRequest after an interval of silence, has nothing undelivered, and is not between the chunks of a resend. Any message that
+takes a new number needs a disk, so a longer stall, or one with a possible gap, still ends such a connection.
 
 **Test.** `KeepAliveSenderTest`. Its `sendsNewHeartbeatsWhileNoRecordBecomesDurable` is expected to fail.
 

@@ -1,18 +1,27 @@
-# Open: a restored gateway image from an outage reuses MsgSeqNums
+# A restored gateway image from an outage reused MsgSeqNums
 
 Found by a model that read the journal and the documented limits.
 
-**How it showed.** In the simulation, the image is taken in an outage, the gateway then answers a TestRequest, and the image
-is restored. The Logon reply has the Heartbeat's number.
+**How it showed.** A gateway's directory was copied in an outage, and put back after the gateway had sent up to 34=8. The Logon
+reply had 34=6.
 
-**Cause.** Every disk is then as after an ordinary crash. [The argument](sequence-numbers.md#what-no-mark-can-detect) shows
-that no behaviour is right for both.
+**Cause.** Every disk was then [as after an ordinary crash](sequence-numbers.md#what-no-mark-can-detect). A skip was no
+answer, because a report may have been sent without a record, and would have repeated.
 
-**What was considered.** One further design, not built: a gateway that has journaled gives every report a record until it
-commits a mark again, and a restart from such a journal skips the lease. That covers images from after the first journal
-write, but not earlier ones. Every crash in an outage would skip 4,194,304 numbers, against the promise of exact numbering
-with an intact disk.
+**Fix.** The gateway now removes that doubt. After 250 ms without a leader, or 1 s without a commit, each session records the
+start of an outage, and sends no report until a record of its end is durable. If the replayed records end in between, the
+state machine skips the lease, and nothing repeats. The next Logon also waits for the copies of held requests: without that, a
+cancel that was held after the image got no outcome. After an outage the next mark is committed ahead of the backlog, which
+exposes the image from then on.
 
-**Test.** `SequenceRepairScenarioTest.reusesNoNumberAfterAGatewayDiskFromAnOutageIsRestored`, expected to fail.
+**What remains.** An image from before that first record is journaled, which is up to 0.5 s into a leaderless outage, and from
+the 250 ms before the outage. For it the old argument holds: it equals the disk after a crash with a healthy cluster, where a
+report without a record must keep its number. If the gateway dies within 250 ms after the outage, before its mark and the end
+of the outage are committed, an image reuses no number, but can repeat the last reports without 97=Y. A cancel that was
+held after the image, and whose copies are all unreachable at the next Logon, takes effect only if the broker resends it.
 
-**Cost.** An operator must empty a gateway's disk instead of restoring it.
+**Test.** `OutageImageScenarioTest`, whose second test is expected to fail, and
+`SequenceNumberingTest.skipsLeaseAtARestartOnlyIfTheRecordsEndInAnOutage`.
+
+**Cost.** Every crash of a gateway in an outage skips the lease, also with an intact disk. A session's first report after an
+outage waits for one commit or journal write. A new field and region from cluster version 4.

@@ -1,4 +1,4 @@
-# Open: a takeover skips 4,194,304 numbers
+# A takeover skips millions of numbers
 
 Found by a model that tested the FIX session layer.
 
@@ -7,10 +7,14 @@ meanwhile.
 
 **Cause.** A gateway that is cut off may use the whole lease without a commit, and the reply must be above all of it.
 
-**What was considered.** Neither design was built. A gap fill beyond the requested chunk would end the round trips, but a gap
-fill must end with its request. A lease that grows with the time since the gateway's last commit would skip fewer numbers in
-a prompt takeover, but log time can stand still, and a number would then be reused.
+**Fix.** A gap fill that ends a resend now continues to the next stored message or the Logon reply, if that is at least 1,000,000
+numbers further. Any other still ends with its request. The lease rose from 4,194,304 to 5,000,000, because the busiest session of
+the peak load gets 4,140,000 responses in ten minutes, and reading stops at 15/16.
 
-**Test.** `SequenceRepairScenarioTest.skipsLessThanOneResendChunkInATakeover`, expected to fail.
+**What remains.** 429 skips without a reset exhaust a 32-bit MsgSeqNum. A lease that grows with the time since the gateway's last
+commit would skip fewer numbers in a prompt takeover, but log time can stand still, and a number would then be reused.
+
+**Test.** `SequenceRepairScenarioTest.fillsTheGapOfATakeoverInOneResendChunk`. Its `skipsLessThanOneResendChunkInATakeover` is
+expected to fail.
 
 **Cost.** A lower `sequence_lease` shortens the skip, and the outage that a busy session survives.

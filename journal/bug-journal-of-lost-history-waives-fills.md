@@ -9,15 +9,14 @@ fired.
 **Cause.** `RecordDataLoss` left the gateways' and sessions' epochs current. A sequence record of the lost history was
 consistent with the new reports.
 
-**Fix.** From cluster version 4 it fences every gateway, orphans its sessions as untrusted, and freezes their numbering.
-Doing that always failed in the simulation, where a forced recovery loses nothing: pending notices were gap-filled and requests
-got no outcome. So it is left out if every gateway is reachable and the leader's log holds the last commit that they report.
-Gateways that run without knowing any commit, after a crash or on empty disks, pass that check too. Fencing them made seed 609
-repeat reports although nothing was lost, so that case is open: `DataLossScenarioTest.detectsLossBesideGatewayThatKnowsNoCommit`.
+**Fix.** From cluster version 4 it fences every gateway, orphans its sessions as untrusted, and ignores their epochs' records.
 
-**Test.** `DataLossRecoveryTest.acceptsNoRecordOfTheLostHistory` and
-`DataLossScenarioTest.stopsRunningGatewayOnlyIfItHasSeenALostEntry`.
+A first fix left that out if every gateway ran and reported no lost entry. But a gateway knows no commit after a crash, and an old
+one on a restored disk, so a fill still repeated without 97=Y. That fix also let the old records raise the inbound number. Their
+BusinessMessageRejects were gap-filled, and so those requests got no response: a model that ran the simulation found that.
 
-**Cost.** A fenced gateway stops, and its open sessions continue as after the loss of its disk. `RecordDataLoss` has a new
-field. A state from before version 4 is recovered by
-the earlier rules.
+**Test.** `DataLossRecoveryTest.acceptsNoRecordOfTheLostHistory` and `asksAgainForRequestsWhoseResponsesOnlyTheJournalHas`, and
+`DataLossScenarioTest.detectsLossBesideGatewayThatKnowsNoCommit`.
+
+**Cost.** A running gateway stops, also if nothing was lost, and its open sessions continue as after the loss of its disk. A state
+from before version 4 is recovered by the earlier rules, so its gateways' disks must be emptied, as the procedure says.

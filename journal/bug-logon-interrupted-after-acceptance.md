@@ -1,19 +1,30 @@
-# Open: a Logon that is interrupted just after its acceptance has an effect
+# A Logon that is interrupted just before its reply has an effect
 
 Found by the model that fixed the [unanswered Logons](bug-050-unanswered-logon-cancels-orders.md).
 
-**How it showed.** In the simulation only. A gateway dies between the commit that accepts a Logon with 141=Y and the reply:
-the session is reset. A valid Logon at the backup loses its gateway after the handover has begun: the connection at the
-primary is closed.
+**How it showed.** In the simulation. A gateway dies between the commit that accepts a Logon with 141=Y and the reply: the
+session is reset. A valid Logon at the backup loses its gateway after the handover has begun: the connection at the primary is
+closed.
 
-**Cause.** The commit and the write to the socket cannot be atomic. The matchers cannot tell a dead gateway that has written
-the reply from one that has not. And an exact reply needs the old connection to have ended first.
+**Cause.** From the acceptance on, the matchers had to assume that the reply was written, although it waits up to 2.5 s for the
+session's orders.
 
-**What was considered.** Holding the reply for one more commit only moves the window behind that commit. Deciding by the
-broker's next MsgSeqNum fails when the old and the new numbers are close, and undoing a reset that the broker saw would
-resend wrong messages. So in doubt the reset stands, as if the reply had been lost in the network.
+**Fix.** Once nothing else delays the reply of a reset, the gateway commits `REPLYING`, and writes the reply when it learns of
+that. Until then the next Logon undoes the reset. The window is now the one message from the leader to the gateway.
 
-**Test.** `UnansweredLogonPropertyTest.resetsNothingIfTheGatewayIsLost` and
-`RefusedLogonScenarioTest.keepsTheLiveConnectionIfAValidLogonFailsDuringTheHandover`, both expected to fail.
+**Why that window cannot close.** Take two runs in which the gateway loses power and its disk. In the first it does so just
+before its write to the socket, and in the second just after. It has sent the other nodes the same messages in both. Let the
+session's old numbers be 2 on both sides. The first broker continues them, and the second continues from its reset, so both log on
+with 34=2 and 789=2. The venue must keep the old numbering for one and the new for the other, with the same input. Larger old
+numbers do not help, because a gateway that is cut off may exchange any number of messages after its reply. Undoing a reset that
+the broker saw would resend wrong messages, so in doubt it stands, as if the reply had been lost in the network.
 
-**Cost.** The first window lasts from the second commit of a Logon until its open orders are loaded.
+**Why the other connection must close first.** A move from a reachable gateway skips no lease, so the reply takes the next
+number, and the old gateway must have promised to use none. If it is cut off after that promise, it cannot learn whether the
+reply was written. Sending could reuse a number, and staying silent breaks the 2 s of every response. So it must close. Asking
+for the promise is already the last step before the acceptance, after every check of the Logon.
+
+**Test.** `UnansweredLogonPropertyTest.resetsNothingIfTheGatewayIsLostBeforeItCouldReply`. Its `resetsNothingIfTheGatewayIsLost`
+and `RefusedLogonScenarioTest.keepsTheLiveConnectionIfAValidLogonFailsDuringTheHandover` are expected to fail.
+
+**Cost.** The reply of a reset waits for a third commit.

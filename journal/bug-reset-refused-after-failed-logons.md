@@ -1,4 +1,4 @@
-# Open: failed Logons after a scheduled reset can reach the old numbers
+# Failed Logons after a scheduled reset reached the old numbers
 
 Found by a model that tested the fixes of Logons and resets.
 
@@ -7,11 +7,14 @@ every later one got "A scheduled reset is due".
 
 **Cause.** Its Logon 3 is byte for byte that of a broker that has [missed the reset](bug-009-missed-scheduled-reset.md).
 
-**What was considered.** That the broker answered the reset's Logout proves nothing, since an engine may answer it and keep
-its numbers. Resetting such a broker loses fills and repeats its old mass cancels. Continuing the old numbers would silently
-skip the orders that a reset broker has queued. The refusal is safe for both, so it stays.
+**Fix.** The failed Logons tell the two apart. `LogonAttempts` keeps the first of a series of authenticated ones with rising
+numbers, and the state machine judges the series by that number, if it was sent after the last accepted Logon.
 
-**Test.** `SequenceRepairScenarioTest.acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber`, expected to
-fail.
+**What remains.** The series is unknown if every gateway that saw its start has restarted, or could not authenticate it. The
+venue then has the same input from both brokers. Resetting one that has missed the reset loses fills and repeats its old mass
+cancels, and continuing the old numbers skips the orders that the other has queued. So it still refuses.
 
-**Cost.** That broker must log on with 141=Y.
+**Test.** `SequenceRepairScenarioTest.acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber`, whose case with a
+restart is expected to fail, and `takesNoFailedLogonOfTheOldNumbersForAScheduledReset`.
+
+**Cost.** Two fields in `Logon`.

@@ -7,7 +7,8 @@ with neither 97 nor 43.
 
 **Cause.** The restored session was closed, so its delivery counted as certain.
 
-**Fix.** From cluster version 4, `RecordDataLoss` marks every existing report as possibly sent.
+**Fix.** From cluster version 4, `RecordDataLoss` marks every existing report as possibly sent. For the backup of an
+earlier release, the activation of version 4 does that while trading is suspended.
 
 **Test.** `DataLossRecoveryTest.marksUndeliveredReportsOfLoggedOutSessionAsPossibleRepeats`.
 

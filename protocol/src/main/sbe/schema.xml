@@ -1205,8 +1205,6 @@
     <field name="lastEntryTimeNs" id="1" type="int64"/>
     <field name="recoveryTimeNs" id="2" type="int64"
            description="By the leader's clock. The next IDs are derived from it"/>
-    <field name="isUnobserved" id="3" type="Flag" sinceVersion="4"
-           description="Every gateway runs, and none has seen a lost entry, so the connections continue"/>
   </sbe:message>
 
   <!-- An operator's command: accept new orders again after a RecordDataLoss. -->

@@ -20,7 +20,7 @@ public record MatcherSettings(
         @Nullable TradingDay tradingDay,
         StorageSettings storage) {
     public static final MatcherSettings DEFAULT =
-            new MatcherSettings(4_194_304, Duration.ofSeconds(3), Duration.ofMillis(10), 384L * 1024 * 1024, null);
+            new MatcherSettings(5_000_000, Duration.ofSeconds(3), Duration.ofMillis(10), 384L * 1024 * 1024, null);
 
     public MatcherSettings(
             long sequenceLease,

@@ -43,9 +43,8 @@ public interface StateMachine {
      * Returns the first entry of a leader whose election was forced, in place of the empty one.
      *
      * @param lastTimestampNs that of the last entry which has survived
-     * @param isUnobserved whether every gateway is reachable and none reports a commit that is lost
      */
-    default DirectBuffer createDataLossEntry(long lastTimestampNs, boolean isUnobserved) {
+    default DirectBuffer createDataLossEntry(long lastTimestampNs) {
         return new UnsafeBuffer(new byte[0]);
     }
 

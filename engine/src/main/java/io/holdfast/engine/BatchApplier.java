@@ -268,7 +268,7 @@ final class BatchApplier {
     private void applyMark(int clientId, long journalMark) {
         state.clients.commitJournalMark(clientId, journalMark);
         if (state.version.isAtLeast(ClusterVersion.V2) && state.clients.completeReplay(clientId, journalMark)) {
-            state.numbering.onJournalReplayed(clientId);
+            state.numbering.onJournalReplayed(clientId, state.venue.getSequenceLease());
         }
     }
 

@@ -3,7 +3,6 @@ package io.holdfast.engine;
 import io.holdfast.engine.session.LostHistory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -31,12 +30,18 @@ final class DataLossRecovery {
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
         if (state.version.isAtLeast(ClusterVersion.V4)) {
             state.matching.getControls().setLatestDataLossTimeNs(command.lastEntryTimeNs());
-            if (command.isUnobserved() != Flag.TRUE) {
-                endConnections(state);
-            }
+            endConnections(state);
         }
         // The ExecID of a pending notice is made of its session's epoch.
         state.numbering.raiseEpochs(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
+    }
+
+    /** The restore of an earlier release's backup records its loss before cluster version 4 is activated. */
+    static void onVersion4Activated(EngineState state) {
+        boolean isSuspended = state.matching.getControls().getDataLossTimeNs() != 0;
+        for (int sessionId = 0; isSuspended && sessionId < state.directory.getSessionCount(); sessionId++) {
+            LostHistory.markPossibleRepeats(sessionId, state.sessions, state.streams);
+        }
     }
 
     /** A gateway that still runs has state of the lost entries, so it is fenced and stops. */

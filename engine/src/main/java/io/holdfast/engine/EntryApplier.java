@@ -25,6 +25,7 @@ final class EntryApplier {
     private final BatchApplier batches;
     private final CommandApplier commands;
     private final Runnable startArchive;
+    private final Runnable onVersion4Activated;
     private final ReportRetention retention;
     private int appliedLength;
     private boolean isEntryStarted;
@@ -39,6 +40,7 @@ final class EntryApplier {
         this.matching = state.matching;
         this.budget = budget;
         this.startArchive = state::startArchive;
+        this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
         this.retention = state.reclaimer.getRetention();
         this.batches = new BatchApplier(state, pipeline, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
@@ -112,6 +114,9 @@ final class EntryApplier {
         version.raiseVersion(clusterVersion);
         if (clusterVersion > previousVersion) {
             matching.onVersionRaised(previousVersion, command.actingVersion(), timestampNs);
+        }
+        if (previousVersion < ClusterVersion.V4 && clusterVersion >= ClusterVersion.V4) {
+            onVersion4Activated.run();
         }
         if (startsVersion3) {
             startArchive.run();

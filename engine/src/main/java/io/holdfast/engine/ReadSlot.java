@@ -183,7 +183,7 @@ final class ReadSlot implements Worker.Task {
         long lastSeqNum = Math.min(request.toSeqNum(), state.sessions.getNextSeqNum(request.sessionId()) - 1);
         int sessionId = request.sessionId();
         SequenceRuns.ItemHandler handler = createItemHandler(state);
-        return state.runs.resolveRange(
+        long endSeqNum = state.runs.resolveRange(
                 request.sessionId(),
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
@@ -193,6 +193,7 @@ final class ReadSlot implements Worker.Task {
                         handler.onItem(seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator);
                     }
                 });
+        return state.sessions.extendResendEnd(sessionId, endSeqNum);
     }
 
     private SequenceRuns.ItemHandler createItemHandler(EngineState state) {

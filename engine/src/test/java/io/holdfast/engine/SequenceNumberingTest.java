@@ -81,6 +81,24 @@ class SequenceNumberingTest {
         assertThat(fixture.listener.events).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsLeaseAtARestartOnlyIfTheRecordsEndInAnOutage(boolean hasOutageEnded) {
+        TestSession broker = fixture.addSession("G");
+        broker.logOn(PRIMARY);
+        broker.sendOrders(2);
+        broker.sendRecord(record -> record.reportIndex(1).outagePhase(hasOutageEnded ? 2 : 1));
+
+        for (long clientEpoch = 2; clientEpoch <= 3; clientEpoch++) {
+            fixture.restartClient(PRIMARY, clientEpoch << Integer.SIZE);
+            broker.sendRecord(record -> record.reportIndex(1).outagePhase(1));
+            fixture.applyRequests(PRIMARY, TestMessages.encodeJournalMark((clientEpoch << Integer.SIZE) + 1));
+        }
+        broker.logOn(PRIMARY);
+
+        assertThat(broker.resendAll()).containsExactly("2=1", (hasOutageEnded ? 3 : 4 + LEASE) + "=2");
+    }
+
     @Test
     void skipsLeaseInTakeover() {
         session.sendWatermark(1, 1);

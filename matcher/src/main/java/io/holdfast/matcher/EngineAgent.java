@@ -143,6 +143,7 @@ final class EngineAgent implements Agent {
                 engine,
                 proposer,
                 liveness,
+                this::mayCauseReports,
                 peerVersions::getCommonVersion,
                 () -> log.getStatus().agreedTimeNs());
         archive = new ArchiveService(config, index, environment, engine, replica);
@@ -181,6 +182,7 @@ final class EngineAgent implements Agent {
                 replica,
                 proposer,
                 liveness,
+                this::mayCauseReports,
                 () -> log.getStatus().leaderIndex());
         matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
         operators.setRetirementListener(peerVersions::excludeGateway);
@@ -273,6 +275,13 @@ final class EngineAgent implements Agent {
         memberBridge.flushLinks();
         log.flush();
         return proposer.isReadyToPropose() ? workCount + 1 : workCount;
+    }
+
+    /** Restored disks can elect a leader, which must issue no ExecID before the operator has recorded their loss. */
+    private boolean mayCauseReports() {
+        return liveness.hasHeardGateway()
+                || operators.hasReceivedCommand()
+                || engine.getVenue().getDataLossTimeNs() != 0;
     }
 
     /** Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile. */

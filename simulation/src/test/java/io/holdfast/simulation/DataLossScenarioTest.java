@@ -9,10 +9,10 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +59,59 @@ class DataLossScenarioTest {
     }
 
     @Test
+    void repeatsNoExecIdOfANoticeAfterMoreLogonsThanSeconds() {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        broker = new ScriptedBroker(simulator, plan.createBroker(0));
+        cluster.repairAll();
+        logOn();
+        expectResponse("D", "11=BUY" + TERMS + 1, "11=BUY");
+        SimulatedDisk.Image copy = cluster.matchers.getFirst().node.getDisk().captureImage();
+
+        for (int lossCount = 0; lossCount < 2; lossCount++) {
+            loseEveryDisk();
+            cluster.matchers.getFirst().node.getDisk().restoreImage(copy);
+            simulator.runFor(SECOND_NS - simulator.getNowNs() % SECOND_NS);
+            forceRecovery(0);
+            // Both histories reach the same epoch.
+            for (long epoch = simulator.getNowNs() / SECOND_NS; epoch < 20; epoch++) {
+                logOn();
+            }
+            cluster.matchers.forEach(matcher -> matcher.node.pause());
+            identifiers.add(findField(expectResponse("F", "11=HELD|41=BUY|55=SYM0|54=1", "150=6"), 17));
+        }
+
+        assertThat(identifiers).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void issuesNoExecIdBeforeALeaderOfRestoredDisksHasRecordedTheLoss() {
+        SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
+        venue.runForMs(100);
+        Map<SimulatedDisk, SimulatedDisk.Image> images = new LinkedHashMap<>();
+        venue.cluster.matchers.forEach(matcher ->
+                images.put(matcher.node.getDisk(), matcher.node.getDisk().captureImage()));
+        venue.requestOrdStatus();
+        String lostExecId = findField(venue.waitForMessage("150=I"), 17);
+        for (ClusterMember member : venue.cluster.members) {
+            member.node.powerOff();
+            member.node.getDisk().wipe();
+        }
+        images.forEach(SimulatedDisk::restoreImage);
+        venue.cluster.forgetAppliedEntries();
+        venue.cluster.matchers.forEach(ClusterMember::startIfStopped);
+        venue.runForMs(15_000);
+
+        MatcherMember leader = venue.cluster.findLeader().orElseThrow();
+        leader.node.execute(leader.getLog()::recordDataLoss);
+        venue.runForMs(100);
+        venue.endFaults();
+        venue.logOnWithReset(SessionVenue.PRIMARY);
+
+        assertThat(findField(venue.waitForMessage("150=4"), 17)).isNotEqualTo(lostExecId);
+    }
+
+    @Test
     void derivesIdsFromTheCommandsClockIfEveryMatchersIsBehind() {
         simulator = new Simulator(1, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
@@ -80,7 +133,7 @@ class DataLossScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void stopsRunningGatewayOnlyIfItHasSeenALostEntry(boolean isEntryLost) {
+    void stopsRunningGatewayWhetherOrNotItHasSeenALostEntry(boolean isEntryLost) {
         simulator = new Simulator(1, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
         cluster.repairAll();
@@ -105,12 +158,10 @@ class DataLossScenarioTest {
         simulator.runFor(SECOND_NS);
 
         assertThat(cluster.findLeader()).isPresent();
-        Optional<String> stopReason = cluster.gateways.getFirst().node.getStopReason();
-        if (isEntryLost) {
-            assertThat(stopReason).get().asString().contains("the leader has another process");
-        } else {
-            assertThat(stopReason).isEmpty();
-        }
+        assertThat(cluster.gateways.getFirst().node.getStopReason())
+                .get()
+                .asString()
+                .contains("the leader has another process");
     }
 
     @Test
@@ -139,12 +190,7 @@ class DataLossScenarioTest {
         cluster.waitUntil(
                 "the repeated expiry", () -> !broker.listMessages("150=C").isEmpty());
 
-        String description = "the repeat of a report that the lost history delivered";
-        KnownIssue.expectFailure(
-                description,
-                () -> assertThat(broker.listMessages("150=C").getFirst())
-                        .as(description)
-                        .contains("|97=Y|"));
+        assertThat(broker.listMessages("150=C").getFirst()).contains("|97=Y|");
     }
 
     /** Uses two OrderIDs, a trade's ID, four ExecIDs of the engine and that of a pending notice. */
@@ -155,6 +201,10 @@ class DataLossScenarioTest {
         expectResponse("F", "11=HELD|41=BUY|55=SYM0|54=1", "11=HELD");
         broker.listMessages("35=8").forEach(report -> identifiers.add(findField(report, 17)));
         broker.listMessages("150=0").forEach(report -> identifiers.add(findField(report, 37)));
+        loseEveryDisk();
+    }
+
+    private void loseEveryDisk() {
         broker.disconnect();
         for (ClusterMember member : cluster.members) {
             member.node.powerOff();

@@ -172,7 +172,7 @@ final class DiskDamage {
             }
         }
         if (damagedLogCount > cluster.matchers.size() / 2) {
-            cluster.allowForcedRecovery();
+            cluster.allowForcedRecovery(gateway -> timeline.markFault(gateway, 0));
         }
     }
 

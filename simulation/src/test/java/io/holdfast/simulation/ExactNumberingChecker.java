@@ -9,7 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Checks that a session which never left its primary gateway is taken over only after that gateway lost its disk. The
+ * Checks that a session which never left its primary gateway is taken over only after that gateway lost its disk or
+ * stopped in an outage. The
  * brokers' checker cannot, because it knows neither the lease nor when a disk was lost. A takeover shows as a gap fill
  * of at least the lease between two Logons.
  */

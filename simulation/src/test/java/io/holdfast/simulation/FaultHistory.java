@@ -33,6 +33,7 @@ final class FaultHistory {
 
     private final Simulator simulator;
     private final List<Interval> nodeFaults = new ArrayList<>();
+    private final List<Long> stopTimesNs = new ArrayList<>();
     private final List<Drain> drains = new ArrayList<>();
     private final Map<StoredData, List<Long>> lossTimesNs = new EnumMap<>(StoredData.class);
     private final NavigableMap<Long, Long> clockErrorsByTimeNs = new TreeMap<>();
@@ -80,7 +81,12 @@ final class FaultHistory {
                 .toList();
     }
 
+    List<Long> listStopTimesNs() {
+        return stopTimesNs;
+    }
+
     void recordRestart(long stopTimeNs) {
+        stopTimesNs.add(stopTimeNs);
         nodeFaults.add(new Interval(stopTimeNs, simulator.getNowNs() + RECOVERY_NS));
     }
 

@@ -23,7 +23,7 @@ class LostLogonScenarioTest extends RestingOrderScenario {
         cluster.gateways.forEach(LostLogonScenarioTest::loseDisk);
 
         cluster.forgetAppliedEntries();
-        cluster.allowForcedRecovery();
+        cluster.allowForcedRecovery(_ -> {});
         endOutage();
         logOn(false, true);
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks what the brokers of one run recorded, and excuses only what the declared faults explain. */
 final class RecordingChecker {
@@ -133,11 +134,23 @@ final class RecordingChecker {
     }
 
     private void checkNumbering(SessionHistory history, long originNs) {
-        List<Long> diskLossTimesNs =
-                getGateway(history.getProfile().name(), 0).faults.listLossTimesNs(StoredData.RECORDS).stream()
-                        .map(timeNs -> originNs + timeNs)
-                        .toList();
+        GatewayMember gateway = getGateway(history.getProfile().name(), 0);
+        // A journal that ends in an outage may be an image.
+        List<Long> diskLossTimesNs = Stream.concat(
+                        gateway.faults.listLossTimesNs(StoredData.RECORDS).stream(),
+                        gateway.faults.listStopTimesNs().stream().filter(timeNs -> mayBeInOutage(gateway, timeNs)))
+                .map(timeNs -> originNs + timeNs)
+                .toList();
         new ExactNumberingChecker(history, diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
+    }
+
+    private boolean mayBeInOutage(GatewayMember gateway, long timeNs) {
+        Interval instant = new Interval(timeNs, timeNs);
+        return simulation.cluster.matchers.stream()
+                .anyMatch(matcher -> matcher.faults.hasNodeFault(instant)
+                        || matcher.faults.hasLinkFault(gateway.faults, instant)
+                        || simulation.cluster.matchers.stream()
+                                .anyMatch(peer -> matcher.faults.hasLinkFault(peer.faults, instant)));
     }
 
     private static String formatHistory(SessionHistory history, long originNs) {

@@ -5,7 +5,6 @@ import static io.holdfast.simulation.SessionVenue.PRIMARY;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -39,8 +38,9 @@ class SequenceRepairScenarioTest {
         assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(2);
     }
 
-    @Test
-    void acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber(boolean isGatewayRestarted) {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.broker.closeConnection();
         venue.closeDay();
@@ -49,13 +49,55 @@ class SequenceRepairScenarioTest {
         venue.runForMs(1000);
         venue.broker.tryLogOn(PRIMARY, 2, "141=N");
         venue.runForMs(3000);
+        if (isGatewayRestarted) {
+            venue.primary.kill();
+        }
         venue.endFaults();
 
         venue.broker.tryLogOn(PRIMARY, 3, "141=N");
 
         String reply = venue.waitForMessage("56=S0");
-        KnownIssue.expectFailure(
-                "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
+        if (isGatewayRestarted) {
+            KnownIssue.expectFailure(
+                    "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
+        } else {
+            assertThat(reply).contains("|35=A|", "|34=1|");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"141=N", "141=Y"})
+    void takesNoFailedLogonOfTheOldNumbersForAScheduledReset(String fields) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.pauseMatchers();
+        venue.broker.tryLogOn(BACKUP, 1, fields);
+        venue.runForMs(3000);
+        venue.endFaults();
+        if (fields.equals("141=N")) {
+            venue.broker.tryLogOn(PRIMARY, 3, fields);
+            venue.waitForMessage("35=A");
+        }
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(BACKUP, 4, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @Test
+    void numbersTheReplyOfARestartedGatewayAboveTheLogoutOfItsBackup() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.primary.powerOff();
+        venue.runForMs(1000);
+        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+        venue.endFaults();
+
+        venue.broker.tryLogOn(PRIMARY, 3, "789=2");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isGreaterThan(logoutSeqNum);
+        assertThat(venue.waitForMessage("150=0")).contains("|34=2|").doesNotContain("|97=Y|");
     }
 
     @Test
@@ -117,22 +159,19 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
-    void reusesNoNumberAfterAGatewayDiskFromAnOutageIsRestored() {
+    void fillsTheGapOfATakeoverInOneResendChunk() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
-        venue.pauseMatchers();
-        venue.runForMs(2000);
-        SimulatedDisk.Image image = venue.primary.getDisk().captureImage();
-        venue.broker.sendMessage("1", "112=outage");
-        int heartbeatSeqNum = getSeqNum(venue.waitForMessage("112=outage"));
+        venue.runForMs(1000);
         venue.primary.powerOff();
-        venue.primary.getDisk().restoreImage(image);
-        venue.endFaults();
+        venue.runForMs(1000);
+        int replySeqNum = getSeqNum(venue.logOn(BACKUP));
 
-        int replySeqNum = getSeqNum(venue.logOn(PRIMARY));
+        venue.broker.sendMessage("2", "7=2|16=2");
+        venue.broker.sendMessage("2", "7=3|16=2502");
 
-        KnownIssue.expectFailure(
-                "the MsgSeqNum of the reply",
-                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isGreaterThan(heartbeatSeqNum));
+        assertThat(venue.waitForMessage("35=4")).contains("|34=3|", "|36=" + replySeqNum + "|");
+        venue.runForMs(100);
+        assertThat(venue.broker.listMessages("35=4")).hasSize(1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,10 +158,86 @@ class SequenceResetScenarioTest {
     }
 
     @Test
-    void appliesACancelThatCrossesTheLogoutOfAScheduledReset() {
+    void waivesNothingBehindASkippedLeaseThatTheBrokerHasNotCrossed() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
+        venue.logOn(PRIMARY);
+        venue.primary.powerOff();
+        venue.fillOrder(1);
+        venue.logOn(BACKUP);
+        venue.closeDay();
+        venue.waitForMessage("35=5");
+        venue.broker.sendMessage("2", "7=5|16=0");
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
+
+        venue.broker.tryLogOn(BACKUP, 1, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|");
+        assertThat(venue.waitForMessage("150=F")).contains("|97=Y|");
+    }
+
+    @Test
+    void waivesNoPartOfAResendThatFollowsTheLogout() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=4000|40=2|44=5|59=1");
+        venue.waitForMessage("150=5");
+        disconnectAndFill(venue, 4000);
+        venue.logOn(PRIMARY);
+        venue.broker.setReadEnabled(false);
+        venue.broker.sendMessage("2", "7=3|16=0");
+        venue.closeDay();
+        venue.runForMs(1000);
+        venue.broker.setReadEnabled(true);
+        venue.waitForMessage("14=4000");
+        Set<String> execIds = venue.listAllMessages().stream()
+                .takeWhile(message -> !message.contains("|35=5|"))
+                .filter(message -> message.contains("|150=F|"))
+                .map(fill -> getField(fill, 17))
+                .collect(Collectors.toCollection(HashSet::new));
+        assertThat(execIds.size()).isLessThan(4000);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+        venue.runForMs(1000);
+
+        venue.broker.listMessages("150=F").forEach(fill -> execIds.add(getField(fill, 17)));
+        assertThat(execIds.size()).isEqualTo(4000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsTheUnconfirmedReportsUnlessTheLogoutOfAScheduledResetIsAnswered(boolean isAnswered) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        for (int count = 0; count < 8; count++) {
+            venue.runForMs(30_000);
+            venue.broker.sendMessage("0", "112=none");
+        }
+        venue.fillOrder(1);
+        venue.closeDay();
+        if (isAnswered) {
+            venue.broker.sendMessage("5", "58=Bye");
+            venue.runForMs(100);
+        }
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+        venue.runForMs(1000);
+
+        assertThat(venue.broker.listMessages("35=A")).hasSize(1);
+        assertThat(venue.broker.listMessages("35=8"))
+                .hasSize(isAnswered ? 0 : 1)
+                .allMatch(fill -> fill.contains("|97=Y|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void appliesACancelThatCrossesTheLogoutOfAScheduledReset(int delayMs) {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.closeDay();
         venue.waitForMessage("35=5");
+        venue.runForMs(delayMs);
 
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
         venue.broker.sendMessage("5", "58=Bye");
@@ -209,7 +286,9 @@ class SequenceResetScenarioTest {
 
         assertThat(venue.waitForMessage("56=S0")).contains("|35=5|", "|34=6|", "scheduled reset");
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");
-        assertThat(getSeqNum(venue.waitForMessage("14=3"))).isEqualTo(4);
+        // The acknowledgement repeats too, because no Logout has confirmed it.
+        assertThat(getSeqNum(venue.waitForMessage("14=3"))).isEqualTo(5);
+        assertThat(venue.waitForMessage("34=2")).contains("|150=0|", "|97=Y|");
     }
 
     @Test

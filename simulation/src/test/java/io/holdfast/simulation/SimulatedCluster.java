@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
@@ -31,6 +32,7 @@ final class SimulatedCluster {
     private final Simulator simulator;
     private final RunReport report;
     private boolean isForcedRecoveryAllowed;
+    private Consumer<GatewayMember> onGatewayStopped = _ -> {};
     private int expectedVersion = ClusterVersion.LATEST;
 
     SimulatedCluster(ClusterPlan plan, Simulator simulator, RunReport report) {
@@ -81,7 +83,8 @@ final class SimulatedCluster {
     }
 
     /** Declares that a majority may have lost log entries, all of which one other matcher still holds. */
-    void allowForcedRecovery() {
+    void allowForcedRecovery(Consumer<GatewayMember> onGatewayStopped) {
+        this.onGatewayStopped = onGatewayStopped;
         isForcedRecoveryAllowed = true;
     }
 
@@ -200,12 +203,21 @@ final class SimulatedCluster {
         return isAdvised;
     }
 
+    /** The operator stops the gateways for it, as docs/operations.md says. Their journals then count as lost. */
     private void forceRecoveryIfAdvised() {
         if (matchers.stream().anyMatch(matcher -> matcher.toString().contains("force-recovery"))) {
             report.printTrace(() -> "the operator forces the recovery: " + matchers);
             report.addCount("forced recoveries", 1);
+            for (GatewayMember gateway : gateways) {
+                if (gateway.node.isRunning()) {
+                    onGatewayStopped.accept(gateway);
+                    gateway.node.kill();
+                }
+                gateway.faults.recordDataLoss(List.of(StoredData.RECORDS));
+            }
             matchers.forEach(
                     matcher -> matcher.node.execute(() -> matcher.getLog().forceRecovery(0)));
+            gateways.forEach(ClusterMember::startIfStopped);
         }
     }
 }

@@ -6,6 +6,7 @@ import static io.holdfast.simulation.SessionVenue.PRIMARY;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A Logon that gets no reply changes nothing, wherever a fault interrupts it. A drained session with cancel-on-disconnect
@@ -60,6 +62,33 @@ class UnansweredLogonPropertyTest {
                     .as("the resting orders with delayNs=%d", delayNs)
                     .isZero();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void resetsNothingIfTheGatewayIsLostBeforeItCouldReply(boolean returnsAtBackup) {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        venue.cluster.matchers.forEach(matcher -> venue.simulator
+                .getNetwork()
+                .setLinkConditions(matcher.node, venue.primary, LinkConditions.IDEAL.withDelayNs(5 * MILLISECOND_NS)));
+        venue.broker.tryLogOn(PRIMARY, 1, "141=Y");
+        assertThat(venue.simulator.runUntil(
+                        () -> gateway.getGateway().getMetrics().loggedOnSessions.getValue() == 1, 100 * MILLISECOND_NS))
+                .isTrue();
+        venue.primary.powerOff();
+        if (!returnsAtBackup) {
+            venue.endFaults();
+        }
+        venue.runForMs(1000);
+        assertThat(venue.listAllMessages()).isEmpty();
+
+        venue.broker.tryLogOn(returnsAtBackup, 3, "789=2");
+
+        assertThat(venue.waitForMessage("35=A")).contains("|34=3|", "|789=4|");
+        assertThat(venue.waitForMessage("34=2")).contains("|150=0|");
     }
 
     @Test

@@ -39,10 +39,6 @@ final class ClientWitnesses {
         return position;
     }
 
-    int countClients() {
-        return fenceTerms.length - retiredIds.cardinality();
-    }
-
     boolean areAllRegistered() {
         return haveAllFenced(0);
     }

@@ -202,7 +202,7 @@ final class Election {
             replica.outbox.sendVoteGranted(log.getHardState().votedFor(), term);
         } else if (campaignTerm == term
                 && replica.membership.isQuorum(grantedMembers | replica.selfSet)
-                && leader.tryStartTerm(gate.mustRecordLoss(nowNs), gate.holdsEveryObservedEntry(), nowNs)) {
+                && leader.tryStartTerm(gate.mustRecordLoss(nowNs), nowNs)) {
             campaignTerm = 0;
             electedNs = nowNs;
             gate.onLeaderLog(term, log.getLastIndex());

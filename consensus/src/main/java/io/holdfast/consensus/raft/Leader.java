@@ -90,9 +90,8 @@ final class Leader {
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
-    boolean tryStartTerm(boolean recordsLoss, boolean isLossUnobserved, long nowNs) {
-        DirectBuffer firstEntry =
-                recordsLoss ? applier.createDataLossEntry(log.getLastTimestampNs(), isLossUnobserved) : EMPTY_PAYLOAD;
+    boolean tryStartTerm(boolean recordsLoss, long nowNs) {
+        DirectBuffer firstEntry = recordsLoss ? applier.createDataLossEntry(log.getLastTimestampNs()) : EMPTY_PAYLOAD;
         if (!appendEntry(firstEntry, 0, firstEntry.capacity(), nowNs)) {
             return false;
         }
@@ -136,7 +135,7 @@ final class Leader {
 
     void recordLoss() {
         if (!hasRecordedLoss) {
-            DirectBuffer entry = applier.createDataLossEntry(startupTimestampNs, /* isUnobserved= */ false);
+            DirectBuffer entry = applier.createDataLossEntry(startupTimestampNs);
             hasRecordedLoss = propose(entry, 0, entry.capacity());
         }
     }

@@ -93,12 +93,6 @@ final class RecoveryGate {
         }
     }
 
-    /** Tells whether every gateway is reachable, and none reports a commit that this log lacks. */
-    boolean holdsEveryObservedEntry() {
-        return replica.clientCount >= witnesses.countClients()
-                && replica.getLastPosition().covers(witnesses.getPosition());
-    }
-
     boolean hasBeenForced() {
         return hasBeenForced;
     }

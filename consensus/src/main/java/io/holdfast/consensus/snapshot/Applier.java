@@ -36,8 +36,8 @@ public final class Applier {
         reader = log.createReader(CHUNKS_PER_LOAD);
     }
 
-    public DirectBuffer createDataLossEntry(long lastTimestampNs, boolean isUnobserved) {
-        return stateMachine.createDataLossEntry(lastTimestampNs, isUnobserved);
+    public DirectBuffer createDataLossEntry(long lastTimestampNs) {
+        return stateMachine.createDataLossEntry(lastTimestampNs);
     }
 
     /** Returns 0 while the state machine holds no usable state. */

@@ -62,6 +62,7 @@ public final class LogonApplier {
         }
         if (rules.getStep(logon) == LogonStep.CHECK) {
             table.brokerClocks.detectClockStep(sessionId, logon.sendingTimeNs(), timestampNs);
+            revokeUnansweredReset(logon);
         }
         long replySeqNum = rules.computeReplySeqNum(clientId, logon, sequenceLease);
         LogonOutcome outcome = rules.decideLogon(clientId, logon, replySeqNum, timestampNs);
@@ -84,10 +85,11 @@ public final class LogonApplier {
             return;
         }
         switch (message.resolution()) {
+            case REPLYING -> allowReply(clientId, sessionId, message.logonId());
             case ANSWERED -> confirmLogon(sessionId, message.logonId());
             case ABANDONED -> abandonLogon(clientId, sessionId, message.logonId());
             case DECLINED -> declineHandover(sessionId, message.logonId());
-            case REPLYING, NULL_VAL, SBE_UNKNOWN -> {}
+            case NULL_VAL, SBE_UNKNOWN -> {}
         }
     }
 
@@ -105,6 +107,21 @@ public final class LogonApplier {
         return directory.hasSession(sessionId)
                 && table.provisionalLogons.isProvisional(sessionId)
                 && rows.getValue(sessionId, LOGON_ID) == logonId;
+    }
+
+    /** The gateway of that reset may be lost, and so never abandon it. */
+    private void revokeUnansweredReset(LogonDecoder nextLogon) {
+        int sessionId = nextLogon.sessionId();
+        if (table.provisionalLogons.isResetRevocable(sessionId) && !rules.precedesAcceptedLogon(nextLogon)) {
+            abandonLogon(table.getOwnerClientId(sessionId), sessionId, rows.getValue(sessionId, LOGON_ID));
+        }
+    }
+
+    private void allowReply(int clientId, int sessionId, long logonId) {
+        if (isProvisional(sessionId, logonId) && table.isLoggedOn(sessionId)) {
+            table.provisionalLogons.allowReply(sessionId);
+            listener.onLogonApplied(sessionId, clientId, SessionListener.NO_CLIENT);
+        }
     }
 
     private void abandonLogon(int clientId, int sessionId, long logonId) {
@@ -179,6 +196,7 @@ public final class LogonApplier {
         if (isReset) {
             numbering.startReset(sessionId);
         } else if (isExact) {
+            numbering.clearLogoutCount(sessionId);
             numbering.numberAllReports(sessionId);
         } else if (skipsLease) {
             numbering.skipLease(sessionId);
@@ -195,6 +213,7 @@ public final class LogonApplier {
             movingSessions.finishMove(sessionId);
         }
         numbering.endConnection(sessionId, OPEN);
+        table.outagePhases.clearPhase(sessionId);
         rows.raiseValue(sessionId, EPOCH, table.epochFloor.getValue(0, 0));
         rows.addValue(sessionId, EPOCH, 1);
         rows.setValue(sessionId, OWNER_CLIENT_ID, clientId);

@@ -93,12 +93,19 @@ final class LogonRules {
                 || (table.mayHaveUncommittedRecords(sessionId) && table.getOwnerClientId(sessionId) != clientId);
     }
 
+    boolean precedesAcceptedLogon(LogonDecoder logon) {
+        return BrokerClocks.getLatestInstantNs(logon.sendingTimeNs())
+                < rows.getValue(logon.sessionId(), LOGON_SENDING_TIME_NS);
+    }
+
     /** A broker that has reset may be above 1 too, after attempts that failed. */
     private boolean hasMissedReset(LogonDecoder logon) {
         long nextInboundSeqNum = rows.getValue(logon.sessionId(), NEXT_INBOUND_SEQ_NUM);
-        return getStep(logon) != LogonStep.SINGLE
-                && nextInboundSeqNum > 1
-                && logon.inboundSeqNum() >= nextInboundSeqNum;
+        long firstSeqNum = logon.firstAttemptSeqNum() > 0
+                        && logon.firstAttemptTimeNs() > rows.getValue(logon.sessionId(), LOGON_SENDING_TIME_NS)
+                ? logon.firstAttemptSeqNum()
+                : logon.inboundSeqNum();
+        return getStep(logon) != LogonStep.SINGLE && nextInboundSeqNum > 1 && firstSeqNum >= nextInboundSeqNum;
     }
 
     private boolean continuesNumbering(LogonDecoder logon) {
@@ -111,8 +118,7 @@ final class LogonRules {
 
     private boolean isStale(int clientId, LogonDecoder logon, long timestampNs) {
         int sessionId = logon.sessionId();
-        boolean isOlder = BrokerClocks.getLatestInstantNs(logon.sendingTimeNs())
-                        < rows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+        boolean isOlder = precedesAcceptedLogon(logon)
                 || (getStep(logon) == LogonStep.CHECK
                         && table.getOwnerClientId(sessionId) != clientId
                         && table.brokerClocks.isDelayedDuplicate(sessionId, logon.sendingTimeNs(), timestampNs));

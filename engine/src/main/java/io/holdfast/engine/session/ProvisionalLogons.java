@@ -29,7 +29,11 @@ final class ProvisionalLogons {
     private static final int SAVED_RESET_DUE = 7;
     private static final int SAVED_REPLY_PRESET = 8;
     private static final int SAVED_UNTRUSTED = 9;
-    private static final int COLUMN_COUNT = 10;
+
+    /** The gateway has committed that it is about to write the reply. */
+    private static final int MAY_BE_ANSWERED = 10;
+
+    private static final int COLUMN_COUNT = 11;
 
     private final LongTable rows;
     private final LongTable sessionRows;
@@ -47,6 +51,15 @@ final class ProvisionalLogons {
         return rows.getFlag(sessionId, IS_RESET_DEFERRED);
     }
 
+    /** Tells whether the session has a deferred reset whose reply cannot have been written. */
+    boolean isResetRevocable(int sessionId) {
+        return isResetDeferred(sessionId) && !rows.getFlag(sessionId, MAY_BE_ANSWERED);
+    }
+
+    void allowReply(int sessionId) {
+        rows.setFlag(sessionId, MAY_BE_ANSWERED, true);
+    }
+
     /**
      * Must precede the Logon's changes to the numbering.
      *
@@ -56,6 +69,7 @@ final class ProvisionalLogons {
         rows.setFlag(sessionId, IS_PROVISIONAL, true);
         rows.setFlag(sessionId, IS_RESET_DEFERRED, isReset);
         rows.setFlag(sessionId, SAVED_UNTRUSTED, fencesRecords);
+        rows.setFlag(sessionId, MAY_BE_ANSWERED, false);
         saveValue(sessionId, NEXT_INBOUND_SEQ_NUM, SAVED_INBOUND_SEQ_NUM);
         saveValue(sessionId, LOGON_SENDING_TIME_NS, SAVED_SENDING_TIME_NS);
         saveValue(sessionId, NEXT_SEQ_NUM, SAVED_SEQ_NUM);

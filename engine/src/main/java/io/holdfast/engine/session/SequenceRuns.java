@@ -94,6 +94,12 @@ public final class SequenceRuns {
         return endSeqNum;
     }
 
+    /** Returns the lowest number from {@code seqNum} on that a run covers, or Long.MAX_VALUE. */
+    long findNextStoredSeqNum(int sessionId, long seqNum) {
+        long run = findRun(sessionId, seqNum);
+        return run < getEndRun(sessionId) ? Math.max(seqNum, getField(sessionId, run, FIRST_SEQ_NUM)) : Long.MAX_VALUE;
+    }
+
     /**
      * Like {@link #resolveRange}, for all numbered messages, also those from before a reset.
      *

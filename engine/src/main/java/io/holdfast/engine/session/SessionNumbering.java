@@ -101,7 +101,8 @@ public final class SessionNumbering {
             heldRequests.onEpochClosed(sessionId, record.sessionEpoch());
         }
         if (!isCurrentOwner(clientId, sessionId, record.sessionEpoch())
-                || rows.getValue(sessionId, CONNECTION) == CLOSED) {
+                || rows.getValue(sessionId, CONNECTION) == CLOSED
+                || isEndedByDataLoss(sessionId)) {
             return;
         }
         completeDeferredReset(sessionId);
@@ -136,11 +137,14 @@ public final class SessionNumbering {
         }
     }
 
-    /** Lets the sessions that a restarted client left open continue exactly at any gateway. */
-    public void onJournalReplayed(int clientId) {
+    /** Lets the sessions that a restarted client left open continue at any gateway, without repeating a report. */
+    public void onJournalReplayed(int clientId, long sequenceLease) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) == ORPHANED) {
                 rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, true);
+                if (!rows.getFlag(sessionId, IS_UNTRUSTED)) {
+                    skipUnrecordedNumbers(sessionId, sequenceLease);
+                }
             }
         }
     }
@@ -261,6 +265,25 @@ public final class SessionNumbering {
         rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
     }
 
+    /**
+     * A journal that ends in an outage may be an image, after which the gateway sent further local messages. And the Logout of a
+     * Logon that was refused before the replay has a number above the lease.
+     */
+    private void skipUnrecordedNumbers(int sessionId, long sequenceLease) {
+        boolean isInOutage = table.outagePhases.isInOutage(sessionId);
+        long logoutCount = rows.getFlag(sessionId, IS_RESET_DUE) ? 0 : table.logoutCounts.getValue(sessionId, 0);
+        if (!isInOutage && logoutCount == 0) {
+            return;
+        }
+        if (isInOutage) {
+            table.outagePhases.markLeaseSkipped(sessionId);
+        } else {
+            numberAllReports(sessionId);
+        }
+        rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease + logoutCount);
+        table.logoutCounts.addValue(sessionId, 0, -logoutCount);
+    }
+
     private void completeDeferredReset(int sessionId) {
         if (table.isResetDeferred(sessionId)) {
             UndeliveredRuns undelivered = table.findRunsToRenumber(sessionId);
@@ -287,7 +310,7 @@ public final class SessionNumbering {
         }
     }
 
-    private void clearLogoutCount(int sessionId) {
+    void clearLogoutCount(int sessionId) {
         if (table.logoutCounts.getFlag(sessionId, 0)) {
             table.logoutCounts.setValue(sessionId, 0, 0);
         }
@@ -338,6 +361,13 @@ public final class SessionNumbering {
         rows.setValue(sessionId, CONNECTION, nextConnection);
     }
 
+    /** The responses in such an epoch's records are gap-filled, so the broker must resend their requests. */
+    private boolean isEndedByDataLoss(int sessionId) {
+        return rows.getFlag(sessionId, IS_FROZEN)
+                && table.getEpoch(sessionId) <= table.epochFloor.getValue(0, 0)
+                && table.version.isAtLeast(ClusterVersion.V4);
+    }
+
     private boolean isRepeat(SequenceRecordDecoder record) {
         return record.seqNum() != 0
                 && record.seqNum() < table.getNextSeqNum(record.sessionId())
@@ -378,6 +408,9 @@ public final class SessionNumbering {
         if (table.version.isAtLeast(ClusterVersion.V3)) {
             runs.raiseDeliveredSeqNum(
                     sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
+        }
+        if (table.version.isAtLeast(ClusterVersion.V4)) {
+            table.outagePhases.raisePhase(sessionId, record.outagePhase());
         }
     }
 

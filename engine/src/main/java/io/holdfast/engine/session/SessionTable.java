@@ -41,6 +41,9 @@ import org.agrona.MutableDirectBuffer;
 
 /** The numbering rows and their read-only views. {@link SessionNumbering} changes them. */
 public final class SessionTable {
+    /** Exceeds a week of Heartbeats, so only skipped or reclaimed numbers form such a gap. */
+    private static final long MIN_SKIPPED_COUNT = 1_000_000;
+
     final LongTable rows;
 
     /** One cell: every later Logon gets a higher epoch. */
@@ -52,6 +55,7 @@ public final class SessionTable {
     final ProvisionalLogons provisionalLogons;
     final HandoverRequests handoverRequests;
     final BrokerClocks brokerClocks;
+    final OutagePhases outagePhases;
     final ActiveVersion version;
 
     /** By client: whether it has committed nothing since its ClientLost. */
@@ -82,6 +86,7 @@ public final class SessionTable {
         this.provisionalLogons = new ProvisionalLogons(memory, rows);
         this.handoverRequests = new HandoverRequests(memory);
         this.brokerClocks = new BrokerClocks(memory, rows);
+        this.outagePhases = new OutagePhases(memory);
     }
 
     public void setClientLost(int clientId, boolean isLost) {
@@ -103,6 +108,16 @@ public final class SessionTable {
     /** Returns the number after the committed frontier. */
     public long getNextSeqNum(int sessionId) {
         return rows.getValue(sessionId, NEXT_SEQ_NUM);
+    }
+
+    /**
+     * Returns the number at which a resend ends that has reached {@code endSeqNum}. A final gap fill passes all skipped
+     * numbers, for which a broker that asks in chunks would need thousands of round trips.
+     */
+    public long extendResendEnd(int sessionId, long endSeqNum) {
+        long gapEndSeqNum =
+                Math.min(runs.findNextStoredSeqNum(sessionId, endSeqNum - 1), rows.getValue(sessionId, REPLY_SEQ_NUM));
+        return gapEndSeqNum - endSeqNum >= MIN_SKIPPED_COUNT ? gapEndSeqNum : endSeqNum;
     }
 
     public boolean isLoggedOn(int sessionId) {
@@ -156,7 +171,9 @@ public final class SessionTable {
                     .nextOutboundSeqNum(getNextOutboundSeqNum(sessionId))
                     .wasMoving(Messages.toFlag(rows.getFlag(sessionId, SessionColumns.WAS_MOVING)))
                     .nextInboundSeqNum(rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM));
-            encoder.provisional(Messages.toFlag(provisionalLogons.isProvisional(sessionId)));
+            encoder.provisional(Messages.toFlag(provisionalLogons.isProvisional(sessionId)))
+                    .resetRevocable(Messages.toFlag(provisionalLogons.isResetRevocable(sessionId)))
+                    .epochFloor(version.isAtLeast(ClusterVersion.V4) ? (int) epochFloor.getValue(0, 0) : 0);
             handoverRequests.encodeRequest(sessionId, encoder);
             encodeUndeliveredMessages(sessionId);
             encodeLatestAttempt(sessionId, clientId);
@@ -215,6 +232,12 @@ public final class SessionTable {
 
     /** Tells whether some node may have an uncommitted held request of the session's last connection. */
     boolean mayHaveHeldRequests(int sessionId) {
+        return mayLackHeldRequests(sessionId)
+                || (rows.getValue(sessionId, CONNECTION) != CLOSED && outagePhases.mayJournalBeIncomplete(sessionId));
+    }
+
+    /** Tells whether no intact journal of the last connection was replayed, so that a late copy is still applied. */
+    boolean mayLackHeldRequests(int sessionId) {
         boolean hasLostJournal =
                 rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getFlag(sessionId, IS_UNTRUSTED);
         return version.isAtLeast(ClusterVersion.V3) && (hasLostJournal || mayHaveUncommittedRecords(sessionId));

@@ -52,7 +52,7 @@ public final class StateLayout {
                 definition-revision gateways.addresses venue.config-time
                 archive.dates matching.latestDataLossTime
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
-                sessions.lost-clients sessions.provisional-logons
+                sessions.lost-clients sessions.outage-phases sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """

@@ -63,11 +63,12 @@ public final class FixWriter {
         endField(encodeLong(beginField(tag), value));
     }
 
-    /** Writes an identifier made of three numbers, such as {@code P7-2-915}. */
-    public void putCompositeId(int tag, char prefix, long first, long second, long third) {
+    /** Writes an identifier made of three numbers, such as {@code P7-2-915}, and of {@code suffix} if that is positive. */
+    public void putCompositeId(int tag, char prefix, long first, long second, long third, long suffix) {
         int index = encodeLong(encodeCharacter(beginField(tag), prefix), first);
         index = encodeLong(encodeCharacter(index, '-'), second);
-        endField(encodeLong(encodeCharacter(index, '-'), third));
+        index = encodeLong(encodeCharacter(index, '-'), third);
+        endField(suffix > 0 ? encodeLong(encodeCharacter(index, '-'), suffix) : index);
     }
 
     public void putChar(int tag, char value) {

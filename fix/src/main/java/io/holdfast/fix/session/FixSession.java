@@ -277,7 +277,8 @@ public final class FixSession {
         if (inputSuspended || host.mayHaveUnreadOutput()) {
             logoutAnswerableNs = nowNs;
         }
-        if (nowNs - logoutAnswerableNs >= LOGOUT_REPLY_TIMEOUT_NS
+        // After a reset no resend recovers a request that the network has delayed.
+        if ((!isResetDue && nowNs - logoutAnswerableNs >= LOGOUT_REPLY_TIMEOUT_NS)
                 || getLogoutWaitNs() >= maxLogoutWaitNs
                 || timer.hasInputTimedOut(nowNs)) {
             endSession();

@@ -66,8 +66,15 @@ final class ExecutionReportWriter {
         if (notice.requestType() != RequestType.MASS_CANCEL) {
             fields.origClOrdId.writeOptional(writer, Tags.ORIG_CL_ORD_ID);
         }
+        // The epochs after two forced recoveries can overlap, so their floor tells them apart.
+        int epochFloor = Math.max(0, notice.epochFloor());
         writer.putCompositeId(
-                Tags.EXEC_ID, PENDING_EXEC_ID_PREFIX, notice.sessionId(), notice.sessionEpoch(), notice.seqNum());
+                Tags.EXEC_ID,
+                PENDING_EXEC_ID_PREFIX,
+                notice.sessionId(),
+                notice.sessionEpoch() - epochFloor,
+                notice.seqNum(),
+                epochFloor);
         writeState(writer, execType, getOrdStatus(notice.ordStatus(), execType), version);
         fields.writeInstrument(writer, notice.side(), version);
         writeQuantities(

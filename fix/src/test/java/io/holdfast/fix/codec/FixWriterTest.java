@@ -41,7 +41,7 @@ class FixWriterTest {
             output.putChar(Tags.SIDE, '2');
             output.putLong(Tags.REF_TAG_ID, -1);
             output.putLong(9001, Long.MAX_VALUE);
-            output.putCompositeId(Tags.EXEC_ID, 'P', 1, 22, 333);
+            output.putCompositeId(Tags.EXEC_ID, 'P', 1, 22, 333, 0);
             output.putText(Tags.ACCOUNT, "A");
         });
     }

@@ -47,6 +47,11 @@ public final class RecordStream {
     private long nextMark;
     private long nextMarkNs;
     private long markPosition;
+    private long committedPositionAtMark;
+
+    /** The last mark waits behind a backlog, so it is also transmitted ahead. Until then an image from the outage looks current. */
+    private boolean isMarkUrgent;
+
     private long firstMarkPosition = NEVER;
     private boolean mayPassDamage;
     private boolean isBypassed;
@@ -57,7 +62,7 @@ public final class RecordStream {
 
     /** Takes the entries of a {@link RecordStream} in order. */
     public interface EntryConsumer {
-        /** Returns false to refuse the entry that ends at {@code endPosition}; it is then offered again later. */
+        /** Returns false to refuse the entry that ends at {@code endPosition}; it is then offered again later. A mark ahead of its turn has position 0. */
         boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition);
     }
 
@@ -137,6 +142,8 @@ public final class RecordStream {
 
     /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
+        isMarkUrgent =
+                isMarkUrgent && !consumer.offerRecord(markBuffer, 0, markBuffer.capacity(), /* endPosition= */ 0);
         while (transmitPosition < unreleased.getTail()) {
             if (isAtDamage()) {
                 return false;
@@ -264,7 +271,8 @@ public final class RecordStream {
     private boolean isMarkDue(long nowNs) {
         return nextMark != 0
                 && !isBypassed
-                && (markPosition == 0 || (committedPosition >= markPosition && nowNs - nextMarkNs >= 0));
+                && (markPosition == 0
+                        || (isRecovered() && committedPosition > committedPositionAtMark && nowNs - nextMarkNs >= 0));
     }
 
     private void releaseEntries() {
@@ -273,6 +281,8 @@ public final class RecordStream {
 
     private void appendMark() {
         markEncoder.mark(nextMark++);
+        committedPositionAtMark = committedPosition;
+        isMarkUrgent = isRecovered() && transmitPosition < unreleased.getHead();
         markPosition = append(markBuffer, 0, markBuffer.capacity());
         firstMarkPosition = Math.min(firstMarkPosition, markPosition);
     }

@@ -91,6 +91,7 @@ public final class LogonService {
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
     private final Map<SessionEntry, Long> moveTimesNs = new HashMap<>();
+    private final LogonAttempts attempts = new LogonAttempts();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[HEADER_LENGTH + LogonEncoder.BLOCK_LENGTH]);
@@ -200,6 +201,7 @@ public final class LogonService {
             }
         } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
             removePending(pending);
+            attempts.removeSeries(entry.getSessionId());
             LOG.info(
                     "{} logged on from {}: epoch={} seq_num={} reply_seq_num={} reset={}",
                     entry.getDefinition().senderCompId(),
@@ -215,6 +217,10 @@ public final class LogonService {
         } else if (state.logonOutcome() == LogonOutcome.RESUBMIT) {
             resubmitLogon(pending);
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_INVALID) {
+            if (pending.claim.request().problem() == null) {
+                // Its numbers are wrong, so they prove no reset.
+                attempts.removeSeries(entry.getSessionId());
+            }
             String problem = pending.claim.request().findProblem(state.nextInboundSeqNum(), state.replySeqNum());
             refuseWithLogout(pending, entry, problem, state.replySeqNum());
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_RESET_DUE) {
@@ -381,6 +387,7 @@ public final class LogonService {
 
     private void claimSession(PendingLogon pending, PendingLogon.Claim claim) {
         pending.claim = claim;
+        pending.firstAttempt = attempts.addAttempt(claim.entry().getSessionId(), claim.request());
         unauthenticated.remove(pending);
         authenticated.add(pending);
         Long moveTimeNs = moveTimesNs.remove(claim.entry());
@@ -408,6 +415,7 @@ public final class LogonService {
     }
 
     private void submitLogon(PendingLogon pending, PendingLogon.Claim claim) {
+        LogonRequest firstAttempt = Objects.requireNonNull(pending.firstAttempt);
         LogonEncoder logon = new LogonEncoder()
                 .wrapAndApplyHeader(request, 0, headerEncoder)
                 .sessionId(claim.entry().getSessionId())
@@ -418,6 +426,8 @@ public final class LogonService {
                 .invalid(Messages.toFlag(claim.request().problem() != null))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
                 .awaitsHeldRequests(Messages.toFlag(pending.awaitsHeldRequests))
+                .firstAttemptSeqNum(firstAttempt.seqNum())
+                .firstAttemptTimeNs(firstAttempt.sendingTimeNs())
                 .step(pending.step)
                 .directoryVersion(pending.directoryVersion)
                 .reset(Messages.toFlag(claim.request().reset()));

@@ -29,6 +29,10 @@ final class PendingLogon implements SocketListener {
     @Nullable
     Claim claim;
 
+    /** Set with the claim. See {@link LogonAttempts}. */
+    @Nullable
+    LogonRequest firstAttempt;
+
     /** For log lines. Never text from the broker. */
     String sessionName = "an unknown session";
 

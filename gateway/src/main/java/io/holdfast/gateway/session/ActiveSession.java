@@ -47,6 +47,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** After this long without a leader, a Logout does not wait for further reports. */
     private static final long MAX_ELECTION_NS = 1_000_000_000L;
 
+    /** Longer than most elections, after which no report should wait for a record. */
+    private static final long MIN_OUTAGE_NS = 250_000_000L;
+
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -114,14 +117,14 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         long nowNs = clock.getNowNs();
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
-        delivery = new DeliveryTracker(grant);
+        delivery = factory.createDeliveryTracker(logon);
         flow = factory.createOrderFlow(logon);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
         encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
         resender = factory.createResender(this, entry, encoder, queue, delivery);
-        keepAlive = factory.createKeepAliveSender(logon, queue, encoder);
+        keepAlive = factory.createKeepAliveSender(logon, queue, encoder, delivery);
         gate = factory.createGate(entry, orders, flow, outbound);
         removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, orders, outbound);
         logonGate = factory.createLogonGate();
@@ -191,7 +194,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Handles a SessionState of this epoch. */
     public void onSessionState(SessionStateDecoder sessionState) {
-        if (sessionState.handoverRequired() != Flag.TRUE) {
+        if (!logonResolver.tryConfirmReset(sessionState)) {
+            disconnect(DisconnectReason.TAKEN_OVER, false);
+        } else if (sessionState.handoverRequired() != Flag.TRUE) {
             requiredLogout.onSessionState(sessionState);
             massAnswers.onSessionState(sessionState);
             flow.onSessionState(sessionState, outbound.getReportIndex());
@@ -282,12 +287,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (requiredLogout.isDue(outbound.getReportIndex())) {
             protocol.logOutForReset("The venue requires a new Logon", MAX_RESET_LOGOUT_WAIT_NS);
         }
-        if (protocol.canSendMessage()) {
-            logonGate.openIfDue(orders, outbound.getReportIndex(), output.isBacklogged());
-        } else {
+        if (logonGate.isClosed()
+                && (!protocol.canSendMessage()
+                        || logonGate.isReplyDue(orders, outbound.getReportIndex(), output.isBacklogged()))
+                && logonResolver.announceReply()) {
             logonGate.open();
-        }
-        if (!logonGate.isClosed()) {
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
         if (socket.isInputSuspended()) {
@@ -326,6 +330,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (logonGate.isClosed()) {
             // The record of a Heartbeat would complete a reset whose reply may never leave.
             protocol.onMessageSent(nowNs);
+        } else if (client.getActiveVersion() >= ClusterVersion.V4) {
+            outbound.recordOutage(client.getLeaderlessNs() >= MIN_OUTAGE_NS || client.getStallNs() >= MAX_ELECTION_NS);
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         orders.loadOlderOrders();
@@ -335,7 +341,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
             scheduler.scheduleWork(this);
         }
-        if (requiredLogout.awaitsExpiries() || massAnswers.needsSessionState() || flow.needsSessionState()) {
+        if (requiredLogout.awaitsExpiries()
+                || massAnswers.needsSessionState()
+                || flow.needsSessionState()
+                || logonResolver.needsSessionState()) {
             client.querySession(entry.getSessionId());
         }
         if (nowNs - client.getRecipient().getChangedNs() >= CONFIRMATION_DELAY_NS) {
@@ -366,10 +375,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         if (message.getMsgType() != MsgTypes.LOGOUT) {
-            delivery.onBrokerMessage();
+            delivery.onBrokerMessage(clock.getNowNs());
+        } else {
+            delivery.onBrokerLogout();
+        }
+        if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
+            delivery.onResendRequest();
         }
         admission.onMessage(length, clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        keepAlive.onBrokerMessage(message, clock.getNowNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
             scheduler.scheduleWork(this);

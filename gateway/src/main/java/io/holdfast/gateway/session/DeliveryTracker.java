@@ -7,6 +7,9 @@ package io.holdfast.gateway.session;
  */
 final class DeliveryTracker {
     private final long grantedReportIndex;
+    private final long replySeqNum;
+    private final DeliveryConfirmation reportConfirmation;
+    private final DeliveryConfirmation seqNumConfirmation;
     private long gapBeginSeqNum;
     private long gapEndSeqNum;
 
@@ -21,9 +24,17 @@ final class DeliveryTracker {
     private long writtenReportIndex;
     private long writtenSeqNum;
     private boolean hasBrokerResponded;
+    private boolean isStopped;
 
-    DeliveryTracker(LogonGrant grant) {
+    /** The broker's last ResendRequest has not been served up to the reply, so its engine may only have queued what follows that. */
+    private boolean isBrokerRecovering;
+
+    /** See {@link DeliveryConfirmation} for {@code confirmationDelayNs}. */
+    DeliveryTracker(LogonGrant grant, long confirmationDelayNs) {
+        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex, confirmationDelayNs);
+        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum, confirmationDelayNs);
         grantedReportIndex = grant.deliveredReportIndex();
+        replySeqNum = grant.replySeqNum();
         recoveredReportIndex = grantedReportIndex;
         boolean isBehindReply = grant.renumberedCount() > 0;
         gapBeginSeqNum = isBehindReply ? grant.replySeqNum() + 1 : grant.firstUndeliveredSeqNum();
@@ -36,7 +47,7 @@ final class DeliveryTracker {
         if (!hasBrokerResponded) {
             return grantedReportIndex;
         }
-        return hasGap() ? recoveredReportIndex : writtenReportIndex;
+        return Math.max(grantedReportIndex, reportConfirmation.getPosition());
     }
 
     /** Returns a MsgSeqNum through which every stored message is delivered, or 0. */
@@ -44,7 +55,7 @@ final class DeliveryTracker {
         if (!hasBrokerResponded) {
             return 0;
         }
-        return hasGap() ? recoveredSeqNum : writtenSeqNum;
+        return seqNumConfirmation.getPosition();
     }
 
     boolean hasBrokerResponded() {
@@ -65,11 +76,32 @@ final class DeliveryTracker {
     }
 
     /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */
-    void onBrokerMessage() {
+    void onBrokerMessage(long nowNs) {
         hasBrokerResponded = true;
+        reportConfirmation.onBrokerMessage(nowNs);
+        seqNumConfirmation.onBrokerMessage(nowNs);
+    }
+
+    void onResendRequest() {
+        isBrokerRecovering = true;
+    }
+
+    void onBrokerLogout() {
+        if (!isBrokerRecovering) {
+            reportConfirmation.onBrokerLogout();
+            seqNumConfirmation.onBrokerLogout();
+        }
+    }
+
+    /** Counts no further output. An engine handles a Logout ahead of its gap, and discards the rest of the resend. */
+    void stopTracking() {
+        isStopped = true;
     }
 
     void onWritten(long reportIndex, long lastStoredSeqNum) {
+        if (isStopped) {
+            return;
+        }
         writtenSeqNum = Math.max(writtenSeqNum, lastStoredSeqNum);
         writtenReportIndex = reportIndex;
     }
@@ -80,6 +112,10 @@ final class DeliveryTracker {
      * @param lastReportIndex the last report among them, or 0 if it is unknown
      */
     void onRecovered(long beginSeqNum, long endSeqNum, long lastReportIndex) {
+        if (isStopped) {
+            return;
+        }
+        isBrokerRecovering &= endSeqNum < replySeqNum;
         if (beginSeqNum <= gapBeginSeqNum) {
             if (endSeqNum > gapBeginSeqNum) {
                 gapBeginSeqNum = endSeqNum;
@@ -96,5 +132,13 @@ final class DeliveryTracker {
         if (resentEndSeqNum >= gapEndSeqNum) {
             gapEndSeqNum = Math.min(gapEndSeqNum, resentBeginSeqNum);
         }
+    }
+
+    private long getContiguousReportIndex() {
+        return hasGap() ? recoveredReportIndex : writtenReportIndex;
+    }
+
+    private long getContiguousSeqNum() {
+        return hasGap() ? recoveredSeqNum : writtenSeqNum;
     }
 }

@@ -20,6 +20,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
+import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -42,6 +43,7 @@ final class LateResponder {
     private final GatewayMetrics metrics;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer notice = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final PendingNoticeEncoder noticeEditor = new PendingNoticeEncoder();
     private final PendingNoticeDecoder noticeDecoder = new PendingNoticeDecoder();
     private final UnsafeBuffer requestBytes = new UnsafeBuffer();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
@@ -323,7 +325,7 @@ final class LateResponder {
             return 0;
         }
         metrics.pendingNotices.increment();
-        return orderTracker.encodeNotice(
+        int length = orderTracker.encodeNotice(
                 orders.getCache(),
                 orders.getAmendments(),
                 request,
@@ -331,6 +333,8 @@ final class LateResponder {
                 clock.getNowNs(),
                 clock.getEpochNs(),
                 notice);
+        noticeEditor.wrap(notice, Messages.HEADER_LENGTH).epochFloor(outbound.getEpochFloor());
+        return length;
     }
 
     /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */

@@ -20,7 +20,9 @@ public record LogonGrant(
         boolean provisional,
         long firstUndeliveredSeqNum,
         long renumberedCount,
-        long renumberedReportCount) {
+        long renumberedReportCount,
+        boolean resetRevocable,
+        int epochFloor) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -39,7 +41,9 @@ public record LogonGrant(
                 state.provisional() == Flag.TRUE,
                 decodeFirstUndeliveredSeqNum(state),
                 Math.max(0, state.renumberedCount()),
-                Math.max(0, state.renumberedReportCount()));
+                Math.max(0, state.renumberedReportCount()),
+                state.resetRevocable() == Flag.TRUE,
+                Math.max(0, state.epochFloor()));
     }
 
     /** A matcher of an earlier release does not send the field, so any number may be undelivered. */

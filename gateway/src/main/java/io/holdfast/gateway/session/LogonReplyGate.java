@@ -48,12 +48,10 @@ final class LogonReplyGate {
     }
 
     /** With {@code isOutputFull}, the reports after {@code sentReportIndex} cannot be queued behind the reply. */
-    void openIfDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull) {
-        if (orders.hasAllOpenOrders(sentReportIndex)
+    boolean isReplyDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull) {
+        return orders.hasAllOpenOrders(sentReportIndex)
                 || (orders.isComplete() && isOutputFull)
-                || clock.getNowNs() - logonNs >= MAX_DELAY_NS) {
-            open();
-        }
+                || clock.getNowNs() - logonNs >= MAX_DELAY_NS;
     }
 
     void open() {

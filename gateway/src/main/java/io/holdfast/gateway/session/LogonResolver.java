@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 
@@ -10,6 +11,8 @@ final class LogonResolver {
     private final LogonGrant grant;
     private final OutboundSequence outbound;
     private boolean isResolved;
+    private boolean isResetRevocable;
+    private boolean hasAnnouncedReply;
     private long declinedLogonId;
 
     LogonResolver(RecordWriter recordWriter, int sessionId, LogonGrant grant, OutboundSequence outbound) {
@@ -18,6 +21,29 @@ final class LogonResolver {
         this.grant = grant;
         this.outbound = outbound;
         isResolved = !grant.provisional();
+        isResetRevocable = grant.resetRevocable();
+    }
+
+    /** Returns whether the reply may be written. That of a reset waits until no other Logon can undo the reset. */
+    boolean announceReply() {
+        if (isResetRevocable && !hasAnnouncedReply) {
+            hasAnnouncedReply = true;
+            recordWriter.appendResolution(sessionId, grant.logonId(), LogonResolution.REPLYING);
+        }
+        return !isResetRevocable;
+    }
+
+    boolean needsSessionState() {
+        return isResetRevocable && hasAnnouncedReply;
+    }
+
+    /** Takes a state of this epoch. Returns false if another Logon has undone the reset. */
+    boolean tryConfirmReset(SessionStateDecoder state) {
+        if (isResetRevocable && state.provisional() != Flag.TRUE) {
+            return false;
+        }
+        isResetRevocable &= state.resetRevocable() == Flag.TRUE;
+        return true;
     }
 
     /** Only the first call has an effect. */

@@ -111,12 +111,22 @@ final class MessageEncoder {
         finishMessage(queue);
     }
 
+    /** Writes a SequenceReset without GapFillFlag, which changes nothing for a broker that has all through {@code lastSeqNum}. */
+    void writeSequenceReset(ByteQueue queue, long lastSeqNum) {
+        beginSequenceReset(queue, lastSeqNum, lastSeqNum + 1);
+        finishMessage(queue);
+    }
+
     void writeGapFill(ByteQueue queue, long seqNum, long newSeqNum) {
+        beginSequenceReset(queue, seqNum, newSeqNum);
+        writer.putFlag(Tags.GAP_FILL_FLAG, true);
+        finishMessage(queue);
+    }
+
+    private void beginSequenceReset(ByteQueue queue, long seqNum, long newSeqNum) {
         beginMessage(queue, MsgTypes.SEQUENCE_RESET, seqNum);
         writePossDup(clock.getEpochNs());
         writer.putLong(Tags.NEW_SEQ_NO, newSeqNum);
-        writer.putFlag(Tags.GAP_FILL_FLAG, true);
-        finishMessage(queue);
     }
 
     private DirectBuffer copyWithStatus(DirectBuffer buffer, int offset, byte ordStatus) {

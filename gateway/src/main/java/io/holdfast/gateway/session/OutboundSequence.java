@@ -28,6 +28,10 @@ final class OutboundSequence {
     private long lastHeldSeqNum;
     private long lastStoredSeqNum;
     private boolean hasSentLogout;
+    private int outagePhase;
+
+    /** The position of the record that has ended the last outage, until a report waits for it. Otherwise 0. */
+    private long outageEndPosition;
 
     OutboundSequence(
             RecordWriter recordWriter,
@@ -77,6 +81,10 @@ final class OutboundSequence {
         return hasSentLogout;
     }
 
+    int getEpochFloor() {
+        return grant.epochFloor();
+    }
+
     long getLogonId() {
         return grant.logonId();
     }
@@ -90,6 +98,11 @@ final class OutboundSequence {
 
     /** A report with a {@code pendingStatus} needs a record, from which any gateway's resend takes that status. */
     void sendReport(DirectBuffer buffer, int offset, byte pendingStatus) {
+        recordOutage(/* isInOutage= */ false);
+        if (outageEndPosition != 0) {
+            output.holdUntil(outageEndPosition);
+            outageEndPosition = 0;
+        }
         boolean possResend = ++reportIndex <= grant.possResendReportIndex();
         if (pendingStatus != PendingAmendments.NOT_PENDING) {
             beginRecord().pendingStatus(pendingStatus);
@@ -146,6 +159,18 @@ final class OutboundSequence {
         return recordWriter.appendRecord();
     }
 
+    /**
+     * Records the start or the end of an outage. No report leaves in between, so a restart from any image of the journal can skip
+     * the numbers that the image may lack, and still repeat no report.
+     */
+    void recordOutage(boolean isInOutage) {
+        if (isInOutage != (outagePhase % 2 == 1)) {
+            outagePhase++;
+            long position = appendWatermark();
+            outageEndPosition = isInOutage ? 0 : position;
+        }
+    }
+
     void appendWatermarkIfChanged() {
         if (measureProgress() != recordedProgress) {
             appendWatermark();
@@ -170,6 +195,7 @@ final class OutboundSequence {
         recordedProgress = measureProgress();
         return recordWriter
                 .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
+                .outagePhase(outagePhase)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
                 .deliveredReportIndex(delivery.getDeliveredReportIndex())
                 .deliveredSeqNum(delivery.getDeliveredSeqNum());

@@ -52,6 +52,7 @@ public final class RecordWriter {
                 .deliveredSeqNum(0)
                 .pendingStatus(PendingAmendments.NOT_PENDING)
                 .reconnectTimeoutS(0)
+                .outagePhase(0)
                 .closesSession(Flag.FALSE);
     }
 

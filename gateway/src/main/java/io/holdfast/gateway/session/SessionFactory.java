@@ -20,6 +20,7 @@ import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.PendingAmendments;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
@@ -27,6 +28,9 @@ public final class SessionFactory {
     private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
     private static final long MAX_TOTAL_REFUSED_REPLACE_BYTES = 8 * 1024 * 1024;
     private static final long MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
+
+    /** Stock engines disconnect after 2.4 intervals without input. */
+    private static final int BROKER_TIMEOUT_HEARTBEAT_COUNT = 3;
 
     private final LoopClock clock;
     private final ClusterClient client;
@@ -133,9 +137,17 @@ public final class SessionFactory {
         return new MessageEncoder(clock, writer, reportEncoder, directory, sessionId, identity);
     }
 
-    KeepAliveSender createKeepAliveSender(AcceptedLogon logon, OutputQueue queue, MessageEncoder encoder) {
+    /** A scheduled reset is not the broker's choice, so it must not waive what the broker may not have read. */
+    DeliveryTracker createDeliveryTracker(AcceptedLogon logon) {
+        long timeoutNs = BROKER_TIMEOUT_HEARTBEAT_COUNT
+                * TimeUnit.SECONDS.toNanos(logon.request().heartbeatSeconds());
+        return new DeliveryTracker(logon.grant(), logon.entry().getDefinition().resetAtEndOfDay() ? timeoutNs : 0);
+    }
+
+    KeepAliveSender createKeepAliveSender(
+            AcceptedLogon logon, OutputQueue queue, MessageEncoder encoder, DeliveryTracker delivery) {
         return new KeepAliveSender(
-                queue, encoder, keepAliveMessage, logon.request().heartbeatSeconds());
+                queue, encoder, delivery, keepAliveMessage, logon.request().heartbeatSeconds());
     }
 
     OutboundSequence createOutbound(

@@ -131,7 +131,10 @@ final class SessionOutput {
             return false;
         }
         logonGate.setBacklogBytes(queue.getBacklogBytes());
-        if (queue.getBacklogBytes() == 0) {
+        if (!resender.isIdle() && outbound.hasSentLogout()) {
+            delivery.stopTracking();
+        }
+        if (resender.isIdle() && queue.getBacklogBytes() == 0) {
             delivery.onWritten(outbound.getReportIndex(), outbound.getLastStoredSeqNum());
         }
         return true;

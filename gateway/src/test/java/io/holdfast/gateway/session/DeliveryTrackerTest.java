@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 class DeliveryTrackerTest {
     @Test
     void countsReportsAsDeliveredOnlyAfterBrokerHasResponded() {
-        DeliveryTracker tracker =
-                new DeliveryTracker(new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, false, 1, new BitSet(), false, 1, 0, 0));
+        DeliveryTracker tracker = new DeliveryTracker(
+                new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, false, 1, new BitSet(), false, 1, 0, 0, false, 0), 0);
         tracker.onWritten(9, 0);
         assertThat(tracker.getDeliveredReportIndex()).isEqualTo(5);
 
-        tracker.onBrokerMessage();
+        tracker.onBrokerMessage(0);
 
         assertThat(tracker.getDeliveredReportIndex()).isEqualTo(9);
     }

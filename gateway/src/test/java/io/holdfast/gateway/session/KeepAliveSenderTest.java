@@ -55,6 +55,29 @@ class KeepAliveSenderTest {
     }
 
     @Test
+    void answersATestRequestWithASequenceResetToTheExpectedNumber() {
+        stallAllDisks();
+        broker.expectMessage("35=4|34=1|123=Y|36=2");
+
+        broker.sendMessage("1", "112=T");
+
+        broker.expectMessage("35=4|34=1|43=Y|123=|36=2");
+    }
+
+    @Test
+    void sendsNoSequenceResetBetweenTheChunksOfAResend() {
+        broker.expectMessage("35=0|34=2");
+        broker.sendMessage("2", "7=9|16=9");
+        broker.expectMessage("35=3|34=3");
+        stallAllDisks();
+        broker.expectMessage("35=4|34=3|123=Y");
+
+        broker.sendMessage("1", "112=T");
+
+        broker.expectMessage("35=4|34=3|123=Y");
+    }
+
+    @Test
     void sendsNewHeartbeatsWhileNoRecordBecomesDurable() {
         stallAllDisks();
 

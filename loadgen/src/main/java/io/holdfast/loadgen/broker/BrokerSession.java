@@ -234,6 +234,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             return;
         }
         heartbeats.onMessageReceived(nowNs);
+        if (isKeepAlive(message)) {
+            return;
+        }
         Event event = context.recorder.recordMessage(message, history, nowNs);
         int seqNum = event.getSeqNum();
         inbound.addNumbers(seqNum, event.getType() == EventType.GAP_FILL ? event.getRangeEnd() : seqNum + 1);
@@ -269,6 +272,13 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
                     default -> DisconnectReason.CLOSED_BY_VENUE;
                 },
                 nowNs);
+    }
+
+    /** A SequenceReset without GapFillFlag that changes the expected number is recorded as unexpected. */
+    private boolean isKeepAlive(FixMessage message) {
+        return message.getMsgType() == MsgTypes.SEQUENCE_RESET
+                && !message.getFlag(Tags.GAP_FILL_FLAG)
+                && message.getLong(Tags.NEW_SEQ_NO) == inbound.getNextExpected();
     }
 
     private void checkActiveTimers(long activeNs, long nowNs) {

@@ -22,6 +22,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -52,6 +53,7 @@ final class CopyCommitter {
     private final Replica replica;
     private final Proposer proposer;
     private final GatewayLiveness liveness;
+    private final BooleanSupplier mayCauseReports;
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
 
@@ -92,11 +94,17 @@ final class CopyCommitter {
         }
     }
 
-    CopyCommitter(Engine engine, Replica replica, Proposer proposer, GatewayLiveness liveness) {
+    CopyCommitter(
+            Engine engine,
+            Replica replica,
+            Proposer proposer,
+            GatewayLiveness liveness,
+            BooleanSupplier mayCauseReports) {
         this.engine = engine;
         this.replica = replica;
         this.proposer = proposer;
         this.liveness = liveness;
+        this.mayCauseReports = mayCauseReports;
         new RequestBatchEncoder()
                 .wrapAndApplyHeader(batch, 0, new MessageHeaderEncoder())
                 .clientId(SessionListener.NO_CLIENT);
@@ -104,7 +112,7 @@ final class CopyCommitter {
 
     /** Takes as many of the requests as fit in the next entry. {@code receiver} gets the HeldCopiesCommitted. */
     void commitCopies(CommitHeldCopiesDecoder forward, Consumer<DirectBuffer> receiver) {
-        boolean canPropose = replica.isLeader() && engine.isVersionServed();
+        boolean canPropose = replica.isLeader() && engine.isVersionServed() && mayCauseReports.getAsBoolean();
         UnsafeBuffer requests = new UnsafeBuffer();
         forward.wrapRequests(requests);
         if (!canPropose) {

@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
@@ -36,10 +37,11 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
             Replica replica,
             Proposer proposer,
             GatewayLiveness liveness,
+            BooleanSupplier mayCauseReports,
             IntSupplier leaderIndex) {
         this.replica = replica;
         this.leaderIndex = leaderIndex;
-        committer = new CopyCommitter(engine, replica, proposer, liveness);
+        committer = new CopyCommitter(engine, replica, proposer, liveness, mayCauseReports);
         store = new CopyStore(environment, gatewayCount, this);
     }
 

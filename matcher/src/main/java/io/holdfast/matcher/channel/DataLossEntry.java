@@ -14,7 +14,7 @@ final class DataLossEntry {
     private DataLossEntry() {}
 
     /** It also activates the version that RecordDataLoss needs, because the surviving log may be older, or empty. */
-    static DirectBuffer encodeEntry(long lastEntryTimeNs, long recoveryTimeNs, boolean isUnobserved) {
+    static DirectBuffer encodeEntry(long lastEntryTimeNs, long recoveryTimeNs) {
         ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
         ExpandableArrayBuffer command = new ExpandableArrayBuffer();
         MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -27,7 +27,6 @@ final class DataLossEntry {
                 .wrapAndApplyHeader(command, 0, header)
                 .lastEntryTimeNs(lastEntryTimeNs)
                 .recoveryTimeNs(recoveryTimeNs)
-                .isUnobserved(Messages.toFlag(isUnobserved))
                 .limit();
         int entryLength = Messages.putItem(entry, offset, command, 0, lossLength);
         return new UnsafeBuffer(entry, 0, entryLength);

@@ -132,11 +132,10 @@ public final class EngineProxy implements StateMachine {
     }
 
     @Override
-    public DirectBuffer createDataLossEntry(long lastTimestampNs, boolean isUnobserved) {
+    public DirectBuffer createDataLossEntry(long lastTimestampNs) {
         return DataLossEntry.encodeEntry(
                 lastTimestampNs,
-                Math.max(minRecoveryTimeNs, environment.getClock().getEpochNanos()),
-                isUnobserved);
+                Math.max(minRecoveryTimeNs, environment.getClock().getEpochNanos()));
     }
 
     /** Keeps a clock that is behind from deriving IDs that an earlier forced recovery has issued. */

@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -18,6 +19,8 @@ import java.util.function.LongSupplier;
 /** All the commands that a leader originates. */
 public final class LeaderTasks {
     private final List<LeaderTask> tasks = new ArrayList<>();
+    private final List<LeaderTask> reportingTasks;
+    private final BooleanSupplier mayCauseReports;
     private final Engine engine;
     private final VersionActivator activator;
 
@@ -27,9 +30,11 @@ public final class LeaderTasks {
             Engine engine,
             Proposer proposer,
             GatewayLiveness liveness,
+            BooleanSupplier mayCauseReports,
             IntSupplier commonVersion,
             LongSupplier agreedTimeNs) {
         this.engine = engine;
+        this.mayCauseReports = mayCauseReports;
 
         MatcherSettings settings = config.matcherSettings();
         TradingDay tradingDay = settings.tradingDay();
@@ -44,8 +49,9 @@ public final class LeaderTasks {
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);
         tasks.add(definitions);
-        tasks.add(new BackgroundTicker(environment, engine, proposer));
-        tasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
+        reportingTasks = List.of(
+                new BackgroundTicker(environment, engine, proposer),
+                new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         tasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
         if (tradingDay != null) {
             tasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
@@ -62,6 +68,7 @@ public final class LeaderTasks {
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).restartTask(nowNs);
         }
+        reportingTasks.forEach(task -> task.restartTask(nowNs));
     }
 
     public void pollTasks(long nowNs) {
@@ -72,6 +79,9 @@ public final class LeaderTasks {
         }
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).pollTask(nowNs);
+        }
+        for (int i = 0; i < reportingTasks.size() && mayCauseReports.getAsBoolean(); i++) {
+            reportingTasks.get(i).pollTask(nowNs);
         }
     }
 }

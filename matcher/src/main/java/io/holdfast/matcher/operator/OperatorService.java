@@ -97,6 +97,7 @@ public final class OperatorService implements LinkHandler {
     private final ArchiveRequests archiveRequests;
     private final BackupRequests backupRequests;
     private IntConsumer retirementListener = _ -> {};
+    private boolean hasReceivedCommand;
 
     public OperatorService(
             Engine engine,
@@ -128,6 +129,11 @@ public final class OperatorService implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {}
 
+    /** Tells whether an operator has sent this process a command for the log. */
+    public boolean hasReceivedCommand() {
+        return hasReceivedCommand;
+    }
+
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         if (link.getQueuedBytes() > MAX_QUEUED_REPLY_BYTES || control.isBusy()) {
@@ -137,6 +143,7 @@ public final class OperatorService implements LinkHandler {
         switch (templateId) {
             case QueryNodeDecoder.TEMPLATE_ID -> status.sendStatus(link);
             case OperatorCommandDecoder.TEMPLATE_ID -> {
+                hasReceivedCommand = true;
                 return submitCommand(link, buffer, offset, length);
             }
             case CheckDefinitionsDecoder.TEMPLATE_ID -> {

@@ -29,6 +29,7 @@ public final class GatewayLiveness {
     private long[] roundTripsNs;
     private long[] statusIntervalsNs;
     private GatewaySet gateways = GatewaySet.EMPTY;
+    private boolean hasHeardGateway;
     private long runningTimeNs;
     private long lastIterationNs;
     private long staleInputEndNs;
@@ -65,7 +66,13 @@ public final class GatewayLiveness {
         return gateways.isRetired(clientId);
     }
 
+    /** Covers the whole life of this process. */
+    public boolean hasHeardGateway() {
+        return hasHeardGateway;
+    }
+
     public void recordMessage(int clientId) {
+        hasHeardGateway = true;
         trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
         if (runningTimeNs >= staleInputEndNs) {

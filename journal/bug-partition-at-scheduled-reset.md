@@ -1,0 +1,18 @@
+# A short partition at a scheduled reset lost a fill and a cancel
+
+Found by a model that tested stock FIX engines.
+
+**How it showed.** A broker's packets were dropped for 3 s around the close. It never got a fill and a 150=C, and its cancel
+had no outcome.
+
+**Cause.** The gateway closed the connection 1 s after its Logout, and the reset waived what it had written. Unlike with 141=Y,
+the broker had no chance to ask for a resend first.
+
+**Fix.** At a scheduled reset the gateway waits for the broker's Logout until the heartbeat timeout. On such a session, output
+counts as delivered only once the broker sends a Logout, or any message three intervals later.
+
+**Test.** `SequenceResetScenarioTest.repeatsTheUnconfirmedReportsUnlessTheLogoutOfAScheduledResetIsAnswered` and
+`appliesACancelThatCrossesTheLogoutOfAScheduledReset`.
+
+**Cost.** If such a session ends without the broker's Logout, the reports of its last three to six intervals repeat after the
+reset, with 97=Y.

@@ -1,0 +1,15 @@
+# A leader of restored disks issued ExecIDs again before `force-recovery`
+
+Found by a model that tested the operator's tools.
+
+**How it showed.** Copied data directories elected a leader. Before the operator recorded the loss, it fired cancel-on-disconnect or
+closed the day, and five reports got ExecIDs that brokers had for other orders.
+
+**Cause.** Such a leader cannot tell its disks from current ones, and `RecordDataLoss` raises only later IDs.
+
+**Fix.** A matcher that has heard no gateway and no operator's command since it started runs no background step, reports no lost
+gateway and commits no held copy, unless a loss is recorded. Without a gateway nothing can trade meanwhile.
+
+**Test.** `DataLossScenarioTest.issuesNoExecIdBeforeALeaderOfRestoredDisksHasRecordedTheLoss`.
+
+**Cost.** After a start of the matchers alone, expiries, and so the day's archive, wait for the first gateway or command.
