@@ -144,7 +144,10 @@ final class EngineAgent implements Agent {
                 proposer,
                 liveness,
                 this::mayCauseReports,
-                peerVersions::getCommonVersion,
+                // A new cluster has no earlier release with which an absent node could return.
+                () -> engine.getVenue().isVenueDefined()
+                        ? peerVersions.getCommonVersion()
+                        : peerVersions.getLinkedVersion(),
                 () -> log.getStatus().agreedTimeNs());
         archive = new ArchiveService(config, index, environment, engine, replica);
         leaderTasks.addArchiveTask(archive::getMajorityDayCount, archive::findDate, proposer);

@@ -34,6 +34,11 @@ final class PeerVersions {
         return commonVersion;
     }
 
+    /** Returns the highest version that this node and every linked one support. */
+    int getLinkedVersion() {
+        return maxVersions.values().stream().reduce(ownMaxVersion, Math::min);
+    }
+
     void setGateways(GatewaySet newGateways) {
         gateways = newGateways;
         updateCommonVersion();
@@ -87,8 +92,6 @@ final class PeerVersions {
         boolean areAllLinked = linkedMatcherCount == matcherCount - 1
                 && gateways.streamMembers()
                         .allMatch(id -> retiringIds.get(id) || maxVersions.containsKey(NodeId.ofGateway(id)));
-        commonVersion = areAllLinked
-                ? maxVersions.values().stream().reduce(ownMaxVersion, Math::min)
-                : ClusterVersion.MIN_SERVED;
+        commonVersion = areAllLinked ? getLinkedVersion() : ClusterVersion.MIN_SERVED;
     }
 }

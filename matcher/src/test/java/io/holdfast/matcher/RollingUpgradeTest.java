@@ -34,6 +34,19 @@ class RollingUpgradeTest {
         assertThat(cluster.getNodes()).filteredOn(SimulatedNode::isRunning).hasSize(2);
     }
 
+    @Test
+    void startsNewClusterWithLatestVersionAlthoughGatewayIsAbsent() {
+        TestCluster newCluster = new TestCluster();
+        ScriptedClient onlyGateway = newCluster.addRegisteredGateway(0).client;
+        newCluster.simulator.runFor(SECOND_NS);
+
+        assertThat(onlyGateway
+                        .listMessages(newCluster.waitForLeader(), MatcherStatusDecoder::new)
+                        .getLast()
+                        .activeVersion())
+                .isEqualTo(ClusterVersion.LATEST);
+    }
+
     private void restartNode(SimulatedNode node, int maxClusterVersion) {
         cluster.simulator.runFor(SECOND_NS);
         cluster.maxClusterVersion = maxClusterVersion;
