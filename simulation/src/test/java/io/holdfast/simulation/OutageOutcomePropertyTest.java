@@ -95,10 +95,7 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
         String origClOrdId = "K" + random.nextInt(CL_ORD_ID_COUNT);
         Use previous = uses.getOrDefault(clOrdId, new Use(noOrder, true));
         Order target = uses.getOrDefault(origClOrdId, new Use(noOrder, true)).order();
-        // A gateway takes a duplicate of a ClOrdID without an order for a first use, which is a known issue.
-        boolean isUnseenDuplicate =
-                isOutage && !previous.isReusable() && previous.order().equals(noOrder);
-        Use use = switch (isUnseenDuplicate ? 0 : random.nextInt(8)) {
+        Use use = switch (random.nextInt(8)) {
             case 0 -> sendStatusRequest(clOrdId, previous);
             case 1, 2, 3 -> sendNewOrder(clOrdId, previous.isReusable());
             case 4, 5 -> sendAmendment("G", clOrdId, origClOrdId, target, previous.isReusable());

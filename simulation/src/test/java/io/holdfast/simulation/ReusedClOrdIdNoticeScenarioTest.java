@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.testsupport.KnownIssue;
+import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,6 +135,22 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void reloadsNoOrderWhoseReportsAreStillToCome() {
+        broker.setReadEnabled(false);
+        addFinishedOrders(3000);
+        cutOffPrimary();
+        broker.sendMessage("D", "11=X" + TERMS);
+        simulator.runFor(1200 * Durations.MILLISECOND_NS);
+        broker.sendMessage("D", "11=K|55=SYM0|54=2|38=30|40=2|44=5");
+        endOutage();
+        simulator.runFor(1500 * Durations.MILLISECOND_NS);
+        cutOffPrimary();
+        broker.setReadEnabled(true);
+
+        assertNotices("37=NONE|14=0", "K");
+    }
+
+    @Test
     void describesTheOrderOfItsOutcomeAfterAMissedClose() {
         cutOffPrimary();
         closeDay();
@@ -152,13 +169,7 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
 
     @Test
     void respondsToTheCancelOfAnOrderThatIsNotLoadedYet() {
-        addFinishedOrders(30_000);
-        cluster.matchers.forEach(matcher -> simulator
-                .getNetwork()
-                .setLinkConditions(
-                        matcher.node, primary, LinkConditions.IDEAL.withDelayNs(10 * Durations.MILLISECOND_NS)));
-        logOn(false, false);
-        cutOffPrimary();
+        logOnAndStopLoading();
 
         broker.sendMessage("F", "11=C|41=SELL|55=SYM0|54=2");
         simulator.runFor(2 * SECOND_NS);
@@ -175,17 +186,7 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
 
     @Test
     void respondsToTheCancelOfAnEvictedOrder() {
-        primary.kill();
-        primary.setMaxHeapBytes(1 << 20);
-        endOutage();
-        logOn(false, true);
-        for (int index = 0; index < 30_000; index++) {
-            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
-            if (index % 100 == 0) {
-                simulator.runFor(10 * Durations.MILLISECOND_NS);
-            }
-        }
-        simulator.runFor(2 * SECOND_NS);
+        evictFinishedOrders();
         cutOffPrimary();
         assertNotices(OPEN_STATE, "X");
 
@@ -200,6 +201,84 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         endOutage();
         simulator.runFor(SECOND_NS);
         assertLastMessage("11=C", "35=9|37=2");
+    }
+
+    @Test
+    void fetchesAnEvictedOrderFromAMinority() {
+        evictFinishedOrders();
+        cluster.matchers.subList(0, 2).forEach(matcher -> matcher.node.kill());
+
+        assertNotices("37=2|14=30|151=0", "SELL");
+        refuseReplace("K", "IOC0");
+        assertNotices(
+                "37=" + SessionVenue.getField(broker.listMessages("11=IOC0").getFirst(), 37), "K");
+    }
+
+    @Test
+    void cancelsNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet() {
+        assertResponse("F", "11=K|41=UNKNOWN" + BUY, "35=9");
+        logOnAndStopLoading();
+        broker.sendMessage("F", "11=K|41=X" + BUY);
+        assertNotices("41=K", "K");
+
+        endOutage();
+
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+    }
+
+    @Test
+    void cancelsNoEarlierOrderWithTheClOrdIdOfOneThatARecoveryHasLost() {
+        MatcherMember survivor = cluster.matchers.getFirst();
+        survivor.node.kill();
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        closeDay();
+        assertResponse("D", "11=X" + TERMS, "150=0");
+        loseDisks(cluster.matchers.subList(1, 3));
+        survivor.node.start();
+        simulator.runFor(SECOND_NS);
+        assertNotices("151=200", "X");
+        broker.disconnect();
+        loseDisks(cluster.gateways);
+
+        cluster.forgetAppliedEntries();
+        cluster.allowForcedRecovery(_ -> {});
+        endOutage();
+        logOn(false, true);
+
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+        assertLastMessage("11=CANCEL-X", "35=9|37=NONE");
+    }
+
+    private static void loseDisks(List<? extends ClusterMember> members) {
+        for (ClusterMember member : members) {
+            member.node.powerOff();
+            member.node.getDisk().wipe();
+        }
+    }
+
+    private void logOnAndStopLoading() {
+        addFinishedOrders(30_000);
+        cluster.matchers.forEach(matcher -> simulator
+                .getNetwork()
+                .setLinkConditions(
+                        matcher.node, primary, LinkConditions.IDEAL.withDelayNs(10 * Durations.MILLISECOND_NS)));
+        logOn(false, false);
+        cutOffPrimary();
+    }
+
+    private void evictFinishedOrders() {
+        broker.disconnect();
+        primary.kill();
+        primary.setMaxHeapBytes(1 << 20);
+        endOutage();
+        logOn(false, true);
+        for (int index = 0; index < 30_000; index++) {
+            broker.sendMessage("D", "11=IOC" + index + TERMS.replace("59=1", "59=3"));
+            if (index % 100 == 0) {
+                simulator.runFor(10 * Durations.MILLISECOND_NS);
+            }
+        }
+        simulator.runFor(2 * SECOND_NS);
     }
 
     private void assertCancelFindsNoOrder(String origClOrdId) {

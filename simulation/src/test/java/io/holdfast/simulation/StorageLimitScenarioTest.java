@@ -452,6 +452,20 @@ class StorageLimitScenarioTest {
     }
 
     /** Also uses up the firm's reserve. */
+    @Test
+    void cancelsNoOrderThroughARefusedClOrdIdThatARestrictedFirmHasReused() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        venue.cluster.matchers.forEach(matcher -> matcher.node.pause());
+        venue.simulator.runFor(SECOND_NS);
+        assertThat(venue.exchangeMessage(heavy, formatReplace("K", "A0"))).contains("|380=4|");
+        venue.cluster.repairAll();
+        venue.cluster.waitUntilLive();
+        floodUntilRefusalsAreUnstored();
+        venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatOrder(index == BATCH_SIZE - 1 ? "K" : allocateId()));
+
+        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "K"))).contains("|35=9|", "|37=NONE|");
+    }
+
     private void floodUntilRestricted() {
         while (!isRestricted()) {
             venue.exchangeMessages(heavy, BATCH_SIZE, _ -> addRoutingField(formatStatus("UNKNOWN")));

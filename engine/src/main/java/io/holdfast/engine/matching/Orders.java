@@ -87,6 +87,14 @@ final class Orders extends RecordPool {
         return order;
     }
 
+    /** Creates a rejected order without terms, through which {@code clOrdId} is listed although it leads to no order. */
+    int createPlaceholder(int clOrdId, int day) {
+        int order = allocateRecord();
+        setClOrdId(order, clOrdId);
+        closeOrder(order, FixCodes.REJECTED, Reason.UNKNOWN_ORDER, day);
+        return order;
+    }
+
     /** Sets the price and quantity, and the account and the attributes if the request has them. */
     void setTerms(int order, Request request) {
         long pointer = getRecordWritePointer(order);

@@ -56,9 +56,13 @@ class RequestHandler {
 
     /** Makes the ClOrdID of a replace that a gateway refused lead to its order, and a new order's to none. The latest decides. */
     private void handleRefusedReplace(Request request) {
-        if (request.isTruncated
-                || clOrdIds.isFull()
-                || clOrdIds.getOrder(findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash)) != 0) {
+        if (request.isTruncated || clOrdIds.isFull()) {
+            return;
+        }
+        int firstUse = findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash);
+        // The first use of an overtaken refusal's ClOrdID may be its own resend.
+        boolean isInOrder = request.maxOrderId == Long.MAX_VALUE && state.isVersion4Active();
+        if (clOrdIds.getOrder(firstUse) != 0 || (firstUse != 0 && isInOrder)) {
             return;
         }
         int order = request.type == RequestType.NEW_ORDER && state.isVersion4Active() ? 0 : findAmendedOrder(request);
@@ -193,6 +197,9 @@ class RequestHandler {
         if (reason != Reason.NONE || instrument == null) {
             int order = createOrder(request, 0, instrument == null ? 0 : instrument.index());
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
+            if (state.isVersion4Active()) {
+                state.sessionOrders.addFinishedOrder(request.sessionId, order);
+            }
             refuseUpdate(request, 0, reason);
         } else {
             startOrder(request, acceptOrder(request, instrument), instrument);
@@ -266,6 +273,10 @@ class RequestHandler {
             removeEarlierRefusal(request);
         }
         int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
+        if (order == 0 && !isReusable && state.isVersion4Active()) {
+            state.sessionOrders.addFinishedOrder(
+                    request.sessionId, orders.createPlaceholder(clOrdId, state.counters.getDay()));
+        }
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
@@ -315,14 +326,29 @@ class RequestHandler {
      */
     private int findNamedOrder(Request request, Text text, int hash) {
         int order = findOrderOfEarlierRequest(request, text, hash);
-        if (request.noticeOrderId != 0 && !isNoticeOrFinishedOrder(request, order)) {
+        if (request.noticeOrderId != 0
+                && !isNoticeOrFinishedOrder(request, order)
+                && !isUsedWithoutOrder(request, text, hash)) {
             int noticeOrder = state.heldCancelTargets.findOrder(request.sessionId, request.noticeOrderId);
             if (noticeOrder != 0) {
                 closer.applyBarriers(request.sessionId, noticeOrder);
                 return noticeOrder;
             }
+            if (request.noticeOrderId > state.counters.getEndOfDayBarrier() && state.isVersion4Active()) {
+                // No close has freed that order, so a recovery has lost it.
+                return 0;
+            }
         }
         return order != 0 ? order : findOrderOfEarlierRequest(request, text, ClOrdIds.toReusableHash(hash));
+    }
+
+    /** A request in order lacks no predecessor, so its notice has then followed a duplicate of {@code text}. */
+    private boolean isUsedWithoutOrder(Request request, Text text, int hash) {
+        if (request.maxOrderId != Long.MAX_VALUE || !state.isVersion4Active()) {
+            return false;
+        }
+        int clOrdId = findClOrdId(request.sessionId, text, hash);
+        return clOrdId != 0 && clOrdIds.getOrder(clOrdId) == 0;
     }
 
     /** A gateway may lack a finished order, and then takes a duplicate of its ClOrdID for a first use. */

@@ -81,12 +81,30 @@ public final class OrderTracker {
             state.finishTimeNs = Math.max(state.finishTimeNs, reportedDayStartNs.getAsLong());
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
+        addListedAlias(cache, key, report, nowNs);
+        return report.leavesQuantity() == 0;
+    }
+
+    /**
+     * Like {@link #loadOrder}, but adds no order, because the replica may be ahead of the reports sent. Returns false if a refused
+     * ClOrdID must be loaded again after those reports.
+     */
+    public boolean tryLoadAlias(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
+        ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        long key = readKey(cache, report);
+        addListedAlias(cache, key, report, nowNs);
+        return report.reason() != Reason.EXPIRED
+                || report.leavesQuantity() == 0
+                || cache.containsOrder(key)
+                || cache.hasDroppedOrders();
+    }
+
+    private void addListedAlias(OrderCache cache, long key, ReportDecoder report, long nowNs) {
         long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
         if (aliasKey != 0 && !findCurrentOrder(cache, aliasKey) && leadsToOrder(cache, key, report.orderId())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
-        return report.leavesQuantity() == 0;
     }
 
     /** Tells whether the other ClOrdID of the last {@link #loadOrder} belongs to an order whose end is not reported yet. */
@@ -111,10 +129,7 @@ public final class OrderTracker {
         if (request.requestType() == RequestType.REPLACE) {
             linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
         } else {
-            setUnreportedState(request);
-            state.finishTimeNs = Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()));
-            cache.removeKey(key, nowNs);
-            cache.putOrder(key, state, true, nowNs);
+            putKeyWithoutOrder(cache, key, request, nowNs);
             cache.addAlias(key, AliasType.REUSABLE, key, nowNs);
         }
         return true;
@@ -198,6 +213,12 @@ public final class OrderTracker {
         request.wrapAttributes(text);
         notice.putAttributes(text, 0, text.capacity());
         trackRequest(cache, request, nowNs);
+        long key = computeKey(cache, clOrdId);
+        if (!cache.containsOrder(key)
+                && request.requestType() != RequestType.NEW_ORDER
+                && request.possDup() != Flag.TRUE) {
+            putKeyWithoutOrder(cache, key, request, nowNs);
+        }
         return HEADER_LENGTH + notice.encodedLength();
     }
 
@@ -238,12 +259,15 @@ public final class OrderTracker {
                 && takesClOrdId(cache, key, reject)) {
             trackRefusedAmendment(cache, key, reject, nowNs);
         } else if (isLatestUse
-                && reject.requestType() == RequestType.NEW_ORDER
-                && (isPending(cache, key) || !isOrderOpen(cache, key))) {
-            // A rejected order keeps its ClOrdID for the day.
+                && (isPending(cache, key)
+                        || cache.getAliasType(key) == AliasType.REUSABLE
+                        || !isOrderOpen(cache, key))) {
+            // A request without an order keeps its ClOrdID for the day.
             readState(reject);
+            state.orderId = 0;
+            state.leavesQuantity = 0;
             cache.putOrder(key, state, true, nowNs);
-        } else if (isPending(cache, key) || (isLatestUse && cache.getAliasType(key) == AliasType.REUSABLE)) {
+        } else if (isPending(cache, key)) {
             cache.removeKey(key, nowNs);
         }
         cache.removePendingReuse(key, nowNs);
@@ -276,11 +300,18 @@ public final class OrderTracker {
             }
             case REPLACE -> linkKey(cache, key, AliasType.PENDING_REPLACE, request, nowNs);
             case CANCEL -> linkKey(cache, key, AliasType.PENDING_CANCEL, request, nowNs);
-            case MASS_CANCEL -> cache.removeKey(key, nowNs);
+            case MASS_CANCEL -> putKeyWithoutOrder(cache, key, request, nowNs);
             default -> {
                 // A query takes no ClOrdID.
             }
         }
+    }
+
+    private void putKeyWithoutOrder(OrderCache cache, long key, OrderRequestDecoder request, long nowNs) {
+        setUnreportedState(request);
+        state.finishTimeNs = Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()));
+        cache.removeKey(key, nowNs);
+        cache.putOrder(key, state, true, nowNs);
     }
 
     /** Makes {@code key} lead to the order that {@code request} names, or to none. */

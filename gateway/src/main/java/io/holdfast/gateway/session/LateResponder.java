@@ -91,6 +91,8 @@ final class LateResponder {
                 removeSkippedHead(flow, orders, outbound);
             } else if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
+            } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
+                return;
             } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
                 holdRefusal(orders, outbound, isConnected);
                 flow.removeHead();

@@ -65,6 +65,11 @@ final class ReportedOrders implements Fetch {
 
     private boolean isReloading;
 
+    /** A page came from a replica that could not list finished orders. */
+    private boolean lacksFinishedOrders;
+
+    private boolean loadsOnlyAliases;
+
     private long lastRefusalSeqNum;
 
     /** A replica has every refusal from before the reload once the session's records have reached this number. */
@@ -128,6 +133,8 @@ final class ReportedOrders implements Fetch {
                 && clock.getNowNs() - loadStartNs >= RELOAD_INTERVAL_NS) {
             needsReload = false;
             isReloading = true;
+            loadsOnlyAliases = !lacksFinishedOrders;
+            lacksFinishedOrders = false;
             minNextSeqNum = lastRefusalSeqNum + 1;
             loadStartNs = clock.getNowNs();
             fetches.schedule(this);
@@ -256,8 +263,13 @@ final class ReportedOrders implements Fetch {
         int limit = position + reply.ordersLength();
         boolean hasReachedFinishedOrders = false;
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
-            hasReachedFinishedOrders |=
-                    orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            if (loadsOnlyAliases) {
+                needsReload |=
+                        !orderTracker.tryLoadAlias(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            } else {
+                hasReachedFinishedOrders |=
+                        orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            }
             needsReload |= isReloading && orderTracker.isLoadedAliasTaken(cache);
         }
         cursor = reply.cursor();
@@ -269,7 +281,8 @@ final class ReportedOrders implements Fetch {
         hasOlderOrders = complete && cursor != 0 && !orderTracker.hasEvictedTodaysOrders(cache);
         isReloading &= hasOlderOrders;
 
-        needsReload |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;
+        lacksFinishedOrders |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;
+        needsReload |= lacksFinishedOrders;
         loadOlderOrders();
         session.onOpenOrdersLoaded();
         return true;
