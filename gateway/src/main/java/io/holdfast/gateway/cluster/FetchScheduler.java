@@ -80,7 +80,8 @@ public final class FetchScheduler {
                 slot.deadlineNs = nowNs;
                 if (fetch.isNeeded() && !fetch.onReply(buffer, offset)) {
                     slot.deadlineNs += RETRY_DELAY_NS;
-                    avoidanceNs += REFUSAL_AVOIDANCE_NS;
+                    // It outlasts the other followers' refusals, so that the leader gets its turn.
+                    avoidanceNs = AVOIDANCE_PER_REPLY_TIME * replyTimeNs + REFUSAL_AVOIDANCE_NS;
                     schedule(fetch);
                 }
                 if (avoidanceNs > 0) {

@@ -113,6 +113,20 @@ class ResenderTest {
     }
 
     @Test
+    void asksTheLeaderIfEveryFollowerRefusesAfterAFailedRead() {
+        broker.sendMessage("2", "7=1|16=0");
+        for (int refusalCount = 0; refusalCount < 2; refusalCount++) {
+            long fetchId = expectFetch(1, 5);
+            fixture.runFor(10);
+            refuseFetch(fetchId, FetchStatus.NOT_YET);
+        }
+
+        expectFetch(1, 5);
+
+        assertThat(fixture.getLeader().listMessages(FetchResendDecoder::new)).hasSize(1);
+    }
+
+    @Test
     void neverFillsAGapForAReplicaThatLags() {
         broker.sendMessage("2", "7=5|16=0");
 
