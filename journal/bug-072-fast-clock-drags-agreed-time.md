@@ -13,10 +13,13 @@ wrong is thereby ignored in either direction. If a drift begins only after the t
 fast one look the same to both members; the slower is taken, so no order expires early.
 The first version took the minimum, and a model that checked its record of requests found that one slow clock then outvoted two right ones.
 It also found that a pause of 4 s made the right member adopt the wrong one's time; a member now stays matched over a pause.
-Only real processes show that case, since simulated monotonic clocks do not drift.
+A model that tested the operator's tools then found the same after a restart of the right member: TransactTime gained 80 ms a second.
+If only wrong clocks have carried the agreed time forward, the nearest clock of a restarted member now replaces it.
+The difference must be within an eighth of the time since that member's last entry. Without that bound, seeds 92 and 480 followed a clock that was days ahead.
 
 **Test.** `LogTimeTest.ignoresClockThatBecomesFastInBareMajority`. `ignoresDriftingClockInBareMajority` and
-`ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction.
+`ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction. `ignoresFastMonotonicClockAfterPauseOfTheOnlyRightOne` and
+`ignoresFastMonotonicClockAfterRestartOfAllOthers` fail without the two later fixes; they need a monotonic clock that drifts too.
 
 **Cost.** With two of three matchers, a clock that begins to run slow now delays the time, and so does a lasting message delay above
 100 ms.

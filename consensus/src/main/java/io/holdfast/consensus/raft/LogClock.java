@@ -18,6 +18,9 @@ final class LogClock {
     /** Timestamps wait for an agreed time that is at most this far behind the log. Beyond that they step back. */
     private static final long MAX_FREEZE_NS = 10_000_000_000L;
 
+    /** A time daemon changes a clock's rate by at most a tenth. */
+    private static final int MAX_DRIFT_DIVISOR = 8;
+
     private final Replica replica;
     private final Clock clock;
     private final long[] memberOffsetsNs;
@@ -125,7 +128,28 @@ final class LogClock {
             Arrays.sort(synchronizedOffsetsNs, 0, synchronizedCount);
             return synchronizedOffsetsNs[(synchronizedCount - 1) / 2];
         }
-        return continuedNs == Long.MAX_VALUE ? replica.log.getLastTimestampNs() - nowNs : continuedNs;
+        if (continuedNs == Long.MAX_VALUE) {
+            return replica.log.getLastTimestampNs() - nowNs;
+        }
+        return agreedOffsetNs == Long.MIN_VALUE ? findNearestRestartedOffsetNs(continuedNs, nowNs) : continuedNs;
+    }
+
+    /**
+     * Only wrong clocks have carried {@code continuedNs} forward. So the nearest clock of a restarted member replaces it, if
+     * their drift since this replica's last entry can explain the difference.
+     */
+    private long findNearestRestartedOffsetNs(long continuedNs, long nowNs) {
+        long nearestNs = getOwnOffsetNs();
+        for (Peer peer : replica.peers) {
+            if (peer.isHeard(nowNs)
+                    && peer.agreedOffsetNs == Long.MIN_VALUE
+                    && Math.abs(peer.clockOffsetNs - continuedNs) < Math.abs(nearestNs - continuedNs)) {
+                nearestNs = peer.clockOffsetNs;
+            }
+        }
+        long lastTimestampNs = replica.log.getLastTimestampNs();
+        long maxDriftNs = lastTimestampNs <= 0 ? 0 : (nowNs + continuedNs - lastTimestampNs) / MAX_DRIFT_DIVISOR;
+        return Math.abs(nearestNs - continuedNs) <= maxDriftNs ? nearestNs : continuedNs;
     }
 
     private static boolean isSynchronized(long clockNs, long agreedNs) {

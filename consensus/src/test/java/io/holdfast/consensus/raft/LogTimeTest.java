@@ -179,6 +179,25 @@ class LogTimeTest {
         assertLogTimeIsTrue(cluster);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0", "5, 0", "5, -3", "5, 3"})
+    void ignoresFastMonotonicClockAfterRestartOfAllOthers(int memberCount, int skewDaysOfOneOther) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, memberCount);
+        cluster.gateways.startAll();
+        SimulatedNode fast = cluster.getNode(0);
+        runWithFastClocks(cluster, fast);
+        IntStream.range(1, memberCount)
+                .forEach(member -> cluster.getNode(member).kill());
+        runWithFastClocks(cluster, fast);
+
+        cluster.getNode(1).shiftWallClock(skewDaysOfOneOther * DAY_NS);
+        IntStream.rangeClosed(1, memberCount / 2)
+                .forEach(member -> cluster.getNode(member).start());
+        runWithFastClocks(cluster, fast);
+
+        assertLogTimeIsTrue(cluster);
+    }
+
     /** Runs for 3 s, in which both clocks of {@code node} gain 8%. */
     private static void runWithFastClocks(SimulatedCluster cluster, SimulatedNode node) {
         for (int step = 0; step < 240; step++) {
