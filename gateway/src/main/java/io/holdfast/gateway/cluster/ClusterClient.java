@@ -271,7 +271,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         matchers.endIteration(nowNs);
         followLeader();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
-        witnessFile.createIfDue(getStallNs(), nowNs);
+        // A failed disk could not delete the file, which would keep this gateway from resuming.
+        witnessFile.createIfDue(records.isJournalBypassed() ? 0 : getStallNs(), nowNs);
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
         int sentCount = transmitRequests();
         if (delayRecorder.isSettled() && leader != null && inFlight.hasCapacity(Integer.MAX_VALUE, 0)) {

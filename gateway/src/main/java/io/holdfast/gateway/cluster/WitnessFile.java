@@ -4,8 +4,10 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,15 @@ final class WitnessFile {
     /** Longer than a failover, which must not wait for a deletion, and shorter than the wait for a pending notice. */
     private static final long MIN_OUTAGE_NS = 500_000_000L;
 
+    /** A longer gap between two iterations is a pause of this process, which says nothing about the cluster. */
+    private static final long MAX_POLL_GAP_NS = 250_000_000L;
+
+    private static final long DELETION_RETRY_DELAY_NS = 100_000_000L;
+
+    /** After 5 s the gateway stops, so that its brokers use their backup address. */
+    private static final int MAX_DELETION_ATTEMPT_COUNT = 50;
+
+    private final Environment environment;
     private final CommitWitness witness;
     private final Disk disk;
     private final Worker worker;
@@ -31,6 +42,9 @@ final class WitnessFile {
     private boolean isDeleting;
     private boolean isFinal;
     private long advancedNs;
+    private long polledNs;
+    private long nextDeletionNs;
+    private int failedDeletionCount;
 
     /** Belongs to the worker. A file that could not be created needs no deletion, which would fail too. */
     private boolean hasOpenFailed;
@@ -38,9 +52,12 @@ final class WitnessFile {
     /** Restores {@code witness} from the file, if there is one. It blocks. */
     WitnessFile(CommitWitness witness, Environment environment) {
         this.witness = witness;
+        this.environment = environment;
         disk = environment.getDisk();
         worker = environment.createWorker("witness-file");
         advancedNs = environment.getClock().getNanoTime();
+        polledNs = advancedNs;
+        nextDeletionNs = advancedNs;
         // The previous process may have died between a deletion and its directory sync.
         disk.syncDirectory("");
         for (String name : disk.listFiles("")) {
@@ -55,6 +72,10 @@ final class WitnessFile {
 
     /** {@code outageNs} is for how long the gateway has had no leader, or no answer from it. */
     void createIfDue(long outageNs, long nowNs) {
+        if (nowNs - polledNs > MAX_POLL_GAP_NS) {
+            advancedNs = nowNs;
+        }
+        polledNs = nowNs;
         if (Math.min(outageNs, nowNs - advancedNs) >= MIN_OUTAGE_NS) {
             createIfComplete();
         }
@@ -77,9 +98,11 @@ final class WitnessFile {
         }
         advancedNs = nowNs;
         String oldPath = path;
-        if (oldPath != null && !isDeleting) {
+        if (oldPath != null && !isDeleting && nowNs - nextDeletionNs >= 0) {
             isDeleting = true;
-            worker.submit(new CallbackTask(() -> deleteFile(oldPath), this::onDeleted));
+            worker.submit(new ResultTask<>(
+                    () -> tryDeleteFile(oldPath),
+                    failure -> failure.ifPresentOrElse(this::onDeletionFailed, this::onDeleted)));
         }
         return oldPath == null;
     }
@@ -115,7 +138,25 @@ final class WitnessFile {
         }
     }
 
+    private Optional<UncheckedIOException> tryDeleteFile(String oldPath) {
+        try {
+            deleteFile(oldPath);
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(e);
+        }
+    }
+
+    private void onDeletionFailed(UncheckedIOException failure) {
+        isDeleting = false;
+        nextDeletionNs = environment.getClock().getNanoTime() + DELETION_RETRY_DELAY_NS;
+        if (++failedDeletionCount == MAX_DELETION_ATTEMPT_COUNT) {
+            environment.stopNode(path + " cannot be deleted: " + failure.getMessage());
+        }
+    }
+
     private void onDeleted() {
+        failedDeletionCount = 0;
         path = null;
         isDeleting = false;
     }
