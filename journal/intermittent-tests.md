@@ -1,0 +1,30 @@
+# Three tests that failed now and then
+
+The failing runs were not kept, so a cause below is one that gives the same failure, not a proven one.
+
+## `LeaderFaultBenchTest`: a fault without a leader change
+
+Two causes were found by reading, and the test is unchanged.
+
+- On slow disks, [a leader that had lost a gateway stayed](bug-slow-disks-keep-cut-off-leader.md). That was a fault of the product, and a cluster showed it.
+- The benchmark asks for the leader at least 30 ms before a network fault starts. After an election in between, it measured a follower's fault.
+  It now repeats such a trial, and counts the election as a false one. `FailoverLogsTest` covers the detection; no run was made to repeat a trial.
+
+## `RecordsTest`: no `resubmitted=true`
+
+Pausing the matchers one after another can cause an election, after which [a request could miss the mark](bug-audit-omits-resubmitted.md).
+The test is unchanged.
+
+## `ElectionTest.yieldsOnceWhenEveryWriteIsSlow`
+
+It allowed 100 ms for replacing a leader whose writes take 15 ms longer, on one seed.
+
+| extra time per write | seeds | time to the new leader |
+| --- | --- | --- |
+| 15 ms | 18 of 40 | 47 to 94 ms |
+| 15 ms | 22 of 40 | 155 to 188 ms |
+| 25 ms | 40 of 40 | 42 to 44 ms |
+
+A write of 15 ms exceeds the margin for less than the 5 ms that a handover waits. It counts once three of five samples, at least 50 ms apart, are slow.
+That slow median is deliberate: [a faster rule caused useless handovers](handover-rule.md). The promise is 1 s and the benchmark's target 300 ms, so
+the test's limit was wrong, and so was the manual's "about 100 ms". The test now runs both latencies on 40 seeds, with limits of 200 and 100 ms.

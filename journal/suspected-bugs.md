@@ -1,0 +1,40 @@
+# Suspected bugs in consensus, storage and matching
+
+Models that tested or read the system left these leads without running them. The last column says how each was settled.
+
+| lead | result | evidence |
+| --- | --- | --- |
+| Day orders acknowledged up to 3 ms before the first 150=C survive the close | No bug. They follow the close in the log, and its expiries are reported afterwards. Of 27,440 orders around 13 closes, 28 were such orders. Every order before a close expired, and none after it. | Cluster |
+| Mixed versions with link TLS did not serve 60 s after a gateway's rollback | Not reproduced in 16 restarts, upgrades and rollbacks of a gateway in an outage. That check relied on `status`, which with TLS on an overloaded host called serving nodes unreachable in 23 of 32 calls, while `/ready` answered on all. The same wait timed out twice on a new cluster without a fault. | Cluster |
+| A closing TLS socket lingers without a timeout | Already fixed. `LingeringSockets` has replaced that code, with a deadline and a limit on the count. | Reading |
+| A zeroed last report passes for padding | [Fixed](bug-zeroed-record-passes-for-padding.md) for segments that end under cluster version 4. | Cluster |
+| The same for the log's last batch | No bug: unwritten space is not zeros. | `LogDamageTest.takesZeroedLastBatchForLoss` |
+| `state/` on another volume stops a download | [Fixed](bug-state-on-another-volume.md). | Cluster |
+| Preparing a download outlasts the source's lease | [Fixed](bug-download-rereads-segments.md). | Engine test |
+| A fetch never reaches the leader | [Fixed](bug-resend-never-asks-leader.md). | Transcript test |
+| A backup's segment cannot repair a compacted file | [Fixed](bug-restored-segment-of-compacted-file.md). | Engine test |
+| `archive/` keeps days of a history that was given up | No wrong answer. Two such files stayed on disk, but `archive list` and `export` had only the new history. | Cluster |
+| A stall restarts a download | [Already fixed](bug-stall-restarts-download.md). | Its test |
+| A returning matcher deposes the leader | [Already fixed](bug-returning-member-deposes-leader.md). | Its test |
+| A follower that needs a snapshot counts as healthy | [Already fixed](bug-011-download-retries-pin-damaged-snapshot.md). | Its test |
+| Repairs take records of a lost history | [Already fixed](bug-012-download-keeps-lost-history.md). | Its tests |
+| Any member that does not advance fills the others' disks | [Already fixed](bug-030-hung-follower-fills-disks.md). | Its test |
+| A dropped request for records is never repeated | [Already fixed](bug-029-matcher-misses-lost-report.md), and now tested. | Simulation |
+| Other hand-written containers lose data when they grow | None found in `OrderTable`, `OrderIdIndex`, `KeyEntries`, `PreviewQueue` or `EntryCache`. | `OrderTableModelTest`, `PreviewQueueTest`, `EntryCacheTest` |
+| The age of an alias wraps after 4.9 hours | True, and left. Beyond 3 million aliases it changes which one a gateway drops. The session is marked as incomplete either way. | Reading |
+| A replace erases Parties, or keeps a superseded value | [Already fixed](bug-018-regulatory-fields.md): such a replace is refused. | Reading |
+| The order of venue-wide drop copies depends on a restore | Already fixed: the list is sorted. | Reading |
+| A storage limit hides a replace's fault | [Already fixed](bug-limit-hides-fault-of-replace.md). | Its test |
+| Summer time ends all closing; a long calendar search stalls the first commit | [Already fixed](bug-calendar-skipped-close.md). The faster search was not timed. | Its test |
+| A sparse region takes uncounted memory | [Already fixed](bug-sparse-region-memory.md). | Its journal file |
+| An IOC sell evades the notional limit | [Already fixed](bug-notional-limit-of-sells.md). | Its journal file |
+| `set-sequence` ends subscriptions | [Already fixed](bug-100-set-sequence-ends-subscriptions.md). | Its test |
+| A SecurityListRequest behind a mass status gets 380=4 | [Already fixed](bug-055-queued-mass-status-refused.md). | Its journal file |
+| `instruments halt` undoes a concurrent `apply-config` | [Already fixed](bug-025-concurrent-session-commands.md): it uses the same lock and `RowEditor`. | Reading |
+| `instruments add TOTAL` writes a row that is later refused | True if its tick size is the sum of those above it, and left. The message names the row and the remedy. | Reading |
+| A mass status ignores Account(1) | True, and documented. | Not tried |
+| An unreadable key blocks revocations, or an unlisted one is loaded | Already fixed: [the first](bug-revocation-with-unreadable-key.md) and [the second](bug-unlisted-private-key.md). | Reading |
+| Translated error texts, a late compression library, unsynced renames | Already fixed: [texts](bug-translated-error-texts.md), [library](bug-late-compression-library.md) and [renames](bug-unsynced-configuration-rename.md). | Their journal files |
+| An IPv6 address stops nodes; a segment is closed unsynced | Already fixed: [the first](bug-ipv6-address-stops-node.md) and [the second](bug-segment-closed-unsynced.md). | Cluster |
+| Several old disks, a second `format`, a version 1 log's torn batch, a diverging leader's last second, a majority of wrong clocks | Stated limits, unchanged. | Not tried |
+| Seeds 6004847 and 7098103 failed once | A seed replays only on its commit, which is not known. | Not tried |
