@@ -34,7 +34,7 @@ class FairnessScenarioTest {
         int ordersPerSecond = 5000;
         LimitedVenue venue = new LimitedVenue(0, 0, new SessionLimits(ordersPerSecond, 0, 0, 0, 0));
         ScriptedBroker steady = venue.logOn(2);
-        startSlowPeriod(venue);
+        startSlowPeriod(venue, /* sweepCount= */ 1);
 
         // Each costs three reports, so the firm's share during the slow period is a third of their rate.
         int batchCount = 400;
@@ -52,7 +52,14 @@ class FairnessScenarioTest {
 
     @Test
     void answersACancelInTimeDuringASlowPeriod() {
-        long waitNs = measureCancelWaitNs(12_000);
+        assertThat(measureCancelWaitNs(/* sweepCount= */ 1))
+                .as("the cancel's wait")
+                .isLessThan(2 * SECOND_NS);
+    }
+
+    @Test
+    void answersACancelInTimeAfterRepeatedSweeps() {
+        long waitNs = measureCancelWaitNs(/* sweepCount= */ 2);
 
         KnownIssue.expectFailure(
                 "the cancel's wait",
@@ -98,10 +105,11 @@ class FairnessScenarioTest {
         assertThat(gateway.getGauge("gateway_open_orders")).isBetween(capacity * 7L / 10, capacity * 8L / 10);
     }
 
-    private static long measureCancelWaitNs(int precedingOrderCount) {
+    private static long measureCancelWaitNs(int sweepCount) {
+        int precedingOrderCount = 12_000;
         LimitedVenue venue = new LimitedVenue(0, 0, SessionLimits.NONE);
         ScriptedBroker broker = venue.logOn(2);
-        startSlowPeriod(venue);
+        startSlowPeriod(venue, sweepCount);
         long startNs = venue.simulator.getNowNs();
         sendRequests(broker, precedingOrderCount, index -> formatOrder("A" + index));
         sendRequests(broker, 1, _ -> formatCancel("C", "A0"));
@@ -111,14 +119,17 @@ class FairnessScenarioTest {
     }
 
     /** Session 0 sweeps a book of another firm, which slows its own for about 3 s. */
-    private static void startSlowPeriod(LimitedVenue venue) {
+    private static void startSlowPeriod(LimitedVenue venue, int sweepCount) {
         ScriptedBroker maker = venue.logOn(1);
         for (String prefix : List.of("M", "N")) {
             venue.exchangeMessages(maker, 4000, index -> formatOrder(prefix + index));
             venue.simulator.runFor(SECOND_NS);
         }
         ScriptedBroker taker = venue.logOn(0);
-        sendRequests(taker, 1, _ -> "D|11=SWEEP|55=SYM0|54=2|38=80000|40=2|44=5");
-        venue.receiveMessages(taker, 8001);
+        sendRequests(
+                taker,
+                sweepCount,
+                index -> "D|11=SWEEP" + index + "|55=SYM0|54=2|38=" + 80_000 / sweepCount + "|40=2|44=5");
+        venue.receiveMessages(taker, 8000 + sweepCount);
     }
 }

@@ -23,6 +23,9 @@ public final class FirmAccount {
     /** Fills beyond either limit stall all firms. They cost this much, as does every report of their firm until they are paid. */
     private static final long SWEEP_REPORT_NS = 250_000;
 
+    /** After a single sweep, a session whose input has waited this long is read at the ordinary rate, to meet the response deadline. */
+    private static final long MAX_INPUT_DELAY_NS = 1_000_000_000L;
+
     private static final long SECOND_NS = 1_000_000_000L;
     private static final long MAX_SWEEP_OVERDRAFT_NS = 60 * SECOND_NS;
     private static final long SPREAD_VALIDITY_NS = SECOND_NS;
@@ -34,6 +37,10 @@ public final class FirmAccount {
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
     private int reserveUseCount;
+    private int lastSweepFillNumber;
+    /** The last sweep began during a slow period. */
+    private boolean hasRepeatedSweep;
+
     private int dropCopyCount;
     private int spreadPercent;
     private long spreadExpiryNs = Long.MIN_VALUE;
@@ -69,16 +76,21 @@ public final class FirmAccount {
     }
 
     /** {@code fillNumber} counts an order's fills from 1, and is 0 for other work. Each drop copy adds half to the cost. */
-    long chargeReports(int reportCount, int fillNumber, long nowNs) {
+    long chargeReports(int reportCount, int fillNumber, long inputDelayNs, long nowNs) {
         if (limits.firmWorkRate == 0) {
             return nowNs;
         }
         long weightPercent = (long) reportCount * (2 + dropCopyCount) * getSpreadPercent(nowNs) / 2;
         long reportNs = SECOND_NS / limits.firmWorkRate;
         work.setCapacityNs(Math.max(BURST_NS, BURST_REPORT_COUNT * reportNs));
-        work.takeTime((sweepReports.isOverdrawn(nowNs) ? SWEEP_REPORT_NS : reportNs) * weightPercent / 100, nowNs);
+        boolean isSlowed = sweepReports.isOverdrawn(nowNs) && (hasRepeatedSweep || inputDelayNs < MAX_INPUT_DELAY_NS);
+        work.takeTime((isSlowed ? SWEEP_REPORT_NS : reportNs) * weightPercent / 100, nowNs);
         boolean isBeyondOverdraft = work.limitOverdraft(MAX_OVERDRAFT_REPORT_COUNT * reportNs, nowNs);
         if (fillNumber > (isBeyondOverdraft ? 0 : MAX_ORDINARY_FILL_COUNT)) {
+            if (fillNumber != lastSweepFillNumber + 1) {
+                hasRepeatedSweep = sweepReports.isOverdrawn(nowNs);
+            }
+            lastSweepFillNumber = fillNumber;
             sweepReports.takeTime(SWEEP_REPORT_NS * weightPercent / 100, nowNs);
             sweepReports.limitOverdraft(MAX_SWEEP_OVERDRAFT_NS, nowNs);
         }

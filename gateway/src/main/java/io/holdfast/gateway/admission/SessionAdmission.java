@@ -32,6 +32,7 @@ public final class SessionAdmission {
     private final RequestAllowance allowance = new RequestAllowance();
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
+    private long inputDelayNs;
 
     /** The order of the request that was answered last. Its fills follow that answer directly. */
     private long takerOrderId;
@@ -91,7 +92,7 @@ public final class SessionAdmission {
 
     /** Charges any message from the broker, which covers its first response. */
     public void onMessage(int length, long nowNs) {
-        creditNs = firm.chargeReports(1 + length / BYTES_PER_REPORT, 0, nowNs);
+        creditNs = firm.chargeReports(1 + length / BYTES_PER_REPORT, 0, inputDelayNs, nowNs);
     }
 
     /** Counts garbled input, or a message that gets a session-level Reject. */
@@ -121,12 +122,13 @@ public final class SessionAdmission {
                 || Messages.isQuery(report.requestType())) {
             // The taker pays for the maker's fill too.
             boolean isFill = report.execType() == EXEC_TYPE_TRADE;
-            waitUntil(firm.chargeReports(isFill ? 2 : 1, isFill ? ++takerFillCount : 0, nowNs));
+            waitUntil(firm.chargeReports(isFill ? 2 : 1, isFill ? ++takerFillCount : 0, inputDelayNs, nowNs));
         }
     }
 
     /** Keeps the tokens of the {@code inputDelayNs} for which the gateway has left the session's messages unread. */
     public void setInputDelayNs(long inputDelayNs) {
+        this.inputDelayNs = inputDelayNs;
         orderLimit.setCapacityNs(SECOND_NS + inputDelayNs);
         cancelLimit.setCapacityNs(SECOND_NS + inputDelayNs);
     }
