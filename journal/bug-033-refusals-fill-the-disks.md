@@ -15,14 +15,19 @@ Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve
   the ClOrdID that it sent last or that was accepted last, and both work.
 - A cancel that certainly has no live order gets an unstored OrderCancelReject. A first version gave it 380=0, for which a run at
   25,000 requests/s into 450 MiB had 136,255 FALSE_BUSINESS_REJECT.
-- Beyond a fixed `RequestAllowance`, so does any other cancel that the matchers refuse, and a mass cancel is applied with an
-  unstored answer. A first version refused those at the gateway. A model that tested outages showed three ways in which valid
+- Beyond a fixed `RequestAllowance`, so does any other cancel that the matchers refuse, and a
+  [futile mass cancel](bug-mass-cancel-executes-twice.md). A first version refused those at the gateway. A model that tested outages showed three ways in which valid
   cancels then got 380=0.
+
+A cancel's own fields take up to 1,280 bytes, and are unknown when its order is accepted. So either every order reserves that much, or
+some cancels are refused or lose them. The reserve would be 2.6 GB for 2 million orders, which takes a
+[long day](snapshot-compression.md) from 12.9 to 15.5 of 16 GB, where every firm is refused. So cancels keep their fields while that
+worst case is at most 4% of the disk budget, and otherwise only 32 bytes.
 
 **Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
 `resendsEveryAnswerOfARestrictedFirm`, `recoversTheAnswerOfARestrictedFirmAfterADisconnect` and
-`resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` show what remains, and are expected to fail.
+`resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` show what remains, and are expected to fail. So is
+`keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel`.
 
-**Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, a replace
-cannot end its order, and an
+**Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, and an
 unstored outcome is lost if its connection ends first.

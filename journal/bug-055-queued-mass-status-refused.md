@@ -11,4 +11,4 @@ reject.
 
 **Test.** `FairnessScenarioTest.refusesNoMassStatusRequestThatWaitsForItsTurn`.
 
-**Cost.** Such a request has no time limit for its first report.
+**Cost.** Such a request has no time limit for its first report [while the matchers make progress](bug-late-mass-status.md).

@@ -1,22 +1,24 @@
-# A cold gateway refuses orders without a fault (open)
+# A cold gateway refused orders without a fault
 
 Found by a model that read the project's history.
 
-**How it showed.** Without a warm-up, a start at peak flow had [354,424 rejects](gateway-speed.md), and a starved cold
-gateway responded after 2.3 s.
+**How it showed.** Without a warm-up, a start at peak flow had [354,424 rejects](gateway-speed.md). A restarted gateway on one
+busy core answered 100,000 orders of 200 sessions with 5,587 notices and 27 rejects.
 
-**Cause.** The first Logon ends the warm-up. Uncompiled code is several times slower, so requests pass the response deadline
-of 1.1 s inside the gateway.
+**Cause.** The first Logon ends the warm-up, and the gateway charged its own slowness to the cluster. A notice or reject needs a
+commit too, so it came no sooner than the answer would have.
 
-**Fix.** None was built. Two were rejected on paper:
+| mistake | fix |
+| --- | --- |
+| A request that had waited 1.1 s to be parsed was late at once. | With a leader, it must also have waited 0.4 s on `LeaderWaitClock`. That counts at most 50 ms of an iteration, and 5 ms of one that brought answers. |
+| After an iteration of over 250 ms, the leader counted as silent. | The last iteration is no silence if it was long. |
+| The gateway parsed faster than it took the answers. | A session is not read while the first rule defers its oldest response. |
 
-- Refusing Logons until the warm-up has ended would add 7 to 13 s to every gateway restart, during which its brokers cannot
-  cancel there.
-- Letting the requests wait would break the 2 s instead.
+In the simulation, 8,143 of 12,000 responses were notices or rejects with the limit of 50 ms alone, and 5,700 with the second
+fix as well. The third was needed only for a burst of 60,000. Delaying Logons until the end of the warm-up would add 7 to 13 s to
+every restart.
 
-A warm-up that goes on beside the first sessions, or compiled code in the AOT cache, is the next thing to try.
+**Test.** `FairnessScenarioTest.acceptsABurstAtAColdGateway`, which models cold code as a cost per byte.
 
-**Test.** `FairnessScenarioTest.acceptsABurstAtAColdGateway`, which is expected to fail. It models cold code as a cost per
-byte.
-
-**Cost.** None.
+**Cost.** A burst that needs over 2 s of the gateway's CPU is still answered that late. If commits stall under a leader that is
+still heard, a slow gateway responds up to eight iterations after it has parsed the request.

@@ -2,16 +2,34 @@
 
 Found by a model that read the journal.
 
-**How it showed.** After an outage of 4 s at peak flow, rejects went on for 2 to 5.7 s.
+**How it showed.** After an outage of 4 s at peak flow, rejects went on for 2 to 5.7 s. Six later runs on a 32-vCPU machine with
+5 to 23% of steal time took 4.2 to 6.7 s, when their load ended, with 2 to 9 elections and no violation.
 
-**Cause.** A gateway transmits no order until the records of the outage's responses are out, and each request that becomes
-late meanwhile adds one. See [outage-recovery.md](outage-recovery.md).
+**Cause.** A gateway transmits no order until the outage's held cancels and the records of its responses are out, and each request
+that becomes late meanwhile adds to them. See [outage-recovery.md](outage-recovery.md). In those runs each matcher's engine thread
+used 65 to 86% of a core, and the two sampled gateways' loops about half of one.
 
-**Fix.** None was built. Sending orders first could leave an earlier request without an answer or a resend after a crash. Not
-reading the sockets during the recovery would only hide the wait from the deadline. What remains is to make a late request
-cheaper for the engine, for example with one record for a run of rejects.
+**Why some of it must remain.** A session's requests take effect in order, so its held cancels precede its next order. Their number
+grows with the outage, the engine's rate is finite, and that order needs a response within 2 s. After a long enough outage, the only
+true one is a refusal. This does not show that 4 s are long enough.
 
-The 159 refusals of `holdfast bench long-day` at 62% of its disks were not examined again.
+**What was tried.** `experiments/orders-ahead-of-records.patch` sends the held requests first, then orders, and the other records last.
+
+| simulated cost of a byte at the matchers, ns | rejects end, s | with the patch, s |
+| --- | --- | --- |
+| 80 | 1.95 | 0.50 |
+| 150 | Not before the load, at 2.4 | The same |
+
+It was not kept, for two reasons:
+
+- An order raises its session's next inbound number. If the gateway is then lost, an earlier request whose reject has not reached
+  the broker gets neither a resend of it nor a ResendRequest. That trades a true refusal for a silent loss.
+- The simulation charges by the byte, which flatters it. In a profile of a real recovery, 29 of the engine's 186 samples were in
+  the records that it defers, 86 in held requests, and 61 in decoding and prefetching.
+
+**Ten minutes.** One gateway and one matcher took one gateway's share of the peak, 12,500 requests/s on 333 sessions, through a pause
+of 600 s on a busy machine. There was no violation and no logout in 6.0 million rejects and 2.1 million notices. The rejects ended 45 s
+after the outage. Twelve gateways have twelve times that backlog; this was not run.
 
 **Test.** `OutageRecoveryScenarioTest.endsRefusalsSoonAfterAnOutageWithBusyMatchers`, which is expected to fail.
 

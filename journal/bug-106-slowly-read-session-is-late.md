@@ -15,8 +15,16 @@ The fair share stays. A session's requests take effect in order and TCP delivers
 before the messages ahead of it. A firm can send those faster than the venue can answer, so no finite rate keeps the 2 s.
 
 That holds for unbounded input. The slow period's 4,000 reports/s is a policy, which protects the other firms from repeated sweeps.
+It made a cancel behind 20,000 orders wait 5.1 s after one sweep. After a single sweep, a session that has waited for 1 s is now read
+at the ordinary share. Two wider exemptions let a flood make more than the 10 sweeps that `FirmFloodScenarioTest` allows:
 
-**Test.** `RateLimitScenarioTest.answersACancelInTimeBehindOrdersAboveTheRateLimit`.
-`FairnessScenarioTest.answersACancelInTimeDuringASlowPeriod` is expected to fail.
+| reports exempt in every slow period | sweeps |
+| --- | --- |
+| 240,000 | 56 |
+| 20,000 | 16 |
 
-**Cost.** A session that ignores its rate limit now uses its firm's share of work and storage at full speed.
+**Test.** `RateLimitScenarioTest.answersACancelInTimeBehindOrdersAboveTheRateLimit` and
+`FairnessScenarioTest.answersACancelInTimeDuringASlowPeriod`. `answersACancelInTimeAfterRepeatedSweeps` is expected to fail.
+
+**Cost.** A session that ignores its rate limit now uses its firm's share of work and storage at full speed. A firm can prepare
+its second sweep sooner.

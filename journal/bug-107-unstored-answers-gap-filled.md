@@ -16,6 +16,9 @@ The other ways out break higher promises:
 Storing them up to 85% would only postpone the limit, and take the room of the refused replaces' ClOrdIDs, which cancels
 need.
 
+A Logout that names the limit does not end the conflict. After the next Logon, an engine resends the unread requests, which need the same
+answers ahead of any cancel. Each Logout would also fire cancel-on-disconnect, and in an outage no Logon can follow.
+
 That argument shows that some limit is needed. The figure of 10,000 is a policy.
 
 **Test.** `StorageLimitScenarioTest.resendsEveryAnswerOfARestrictedFirm`, which is expected to fail.
