@@ -30,6 +30,7 @@ public final class SessionAdmission {
     private final TokenBucket cancelLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
     private final RequestAllowance allowance = new RequestAllowance();
+    private final RequestAllowance endingReplaces = new RequestAllowance();
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
     private long inputDelayNs;
@@ -65,6 +66,11 @@ public final class SessionAdmission {
 
     public RequestAllowance getAllowance() {
         return allowance;
+    }
+
+    /** Tells whether a replace that ends its order may be stored at the critical storage level. */
+    public boolean tryAdmitEndingReplace() {
+        return endingReplaces.tryAdmitRequest();
     }
 
     public boolean canCancelWithoutCredit() {
@@ -157,6 +163,7 @@ public final class SessionAdmission {
             return Reason.STORAGE_BUDGET;
         }
         firm.restoreReserve();
+        endingReplaces.restoreAllowance();
         allowance.restoreAllowance();
         return Reason.NONE;
     }

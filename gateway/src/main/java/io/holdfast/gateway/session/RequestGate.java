@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.gateway.order.OrderState;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -134,7 +135,8 @@ record RequestGate(
                     ? Reason.STORAGE_REJECTED
                     : sendReject(message, refusal, false);
         }
-        if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4) {
+        if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4
+ || (endsOpenOrder(message) && admission.tryAdmitEndingReplace())) {
             return refusal;
         }
         if (mayCancelOrder(message)) {
@@ -171,6 +173,13 @@ record RequestGate(
         return orders.mayLeadToOpenOrder(key)
                 || unansweredIds.containsKey(key)
                 || !orders.hasAllOpenOrders(outbound.getReportIndex());
+    }
+
+    private boolean endsOpenOrder(FixMessage replace) {
+        OrderState order = new OrderState();
+        return orders.getCache().findOrder(computeKey(replace, Tags.ORIG_CL_ORD_ID), order)
+                && order.leavesQuantity > 0
+                && Math.max(1, replace.getQuantity(Tags.ORDER_QTY)) <= order.cumulativeQuantity;
     }
 
     private void addUnansweredId(FixMessage message) {
