@@ -1,6 +1,5 @@
 package io.holdfast.gateway.session;
 
-import io.holdfast.gateway.order.OrderState;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -8,6 +7,7 @@ import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderState;
 import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -135,8 +135,9 @@ record RequestGate(
                     ? Reason.STORAGE_REJECTED
                     : sendReject(message, refusal, false);
         }
-        if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4
- || (endsOpenOrder(message) && admission.tryAdmitEndingReplace())) {
+        if (!admission.isStorageCritical()
+                || client.getActiveVersion() < ClusterVersion.V4
+                || (endsOpenOrder(message) && admission.tryAdmitEndingReplace())) {
             return refusal;
         }
         if (mayCancelOrder(message)) {
