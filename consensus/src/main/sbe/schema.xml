@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="3"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="4"
                    byteOrder="littleEndian">
   <!-- A later version may append fields to a message's block, and add messages. A receiver skips what it does not know. -->
   <types>
@@ -89,6 +89,7 @@
     <field name="isFenceTerm" id="16" type="uint8" sinceVersion="3" description="1 if a fence began the term, not an election"/>
     <field name="snapshotIndex" id="17" type="int64" sinceVersion="3"/>
     <field name="hasUnrecordedLoss" id="30" type="uint8" sinceVersion="3" description="1 from a forced recovery until a leader has committed an entry"/>
+    <field name="forceCommandId" id="31" type="int64" sinceVersion="4" description="Positive: names the command that forced the recovery"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->

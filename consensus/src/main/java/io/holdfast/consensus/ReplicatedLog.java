@@ -131,11 +131,19 @@ public interface ReplicatedLog extends Agent, LinkHandler {
      */
     void forceRecovery(int reachedSet);
 
+    /** The members that get the same positive {@code commandId} record one loss. */
+    default void forceRecovery(int reachedSet, long commandId) {
+        forceRecovery(reachedSet);
+    }
+
     /**
      * Appends {@link StateMachine#createDataLossEntry} on a leader that old disks have elected without being forced. It does
      * nothing while a gateway is reachable, or if this term has that entry already.
+     *
+     * @param lastClientEntryTimeNs that of the last entry that a gateway caused, or 0 if none follows the snapshot. The later
+     *     entries may have been written after the disks were restored.
      */
-    default void recordDataLoss() {}
+    default void recordDataLoss(long lastClientEntryTimeNs) {}
 
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();

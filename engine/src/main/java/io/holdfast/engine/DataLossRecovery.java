@@ -30,6 +30,7 @@ final class DataLossRecovery {
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
         if (state.version.isAtLeast(ClusterVersion.V4)) {
             state.matching.getControls().setLatestDataLossTimeNs(command.lastEntryTimeNs());
+            state.gateways.addChange();
             endConnections(state);
         }
         // The ExecID of a pending notice is made of its session's epoch.
@@ -39,6 +40,9 @@ final class DataLossRecovery {
     /** The restore of an earlier release's backup records its loss before cluster version 4 is activated. */
     static void onVersion4Activated(EngineState state) {
         boolean isSuspended = state.matching.getControls().getDataLossTimeNs() != 0;
+        if (state.matching.getControls().hasSkippedIds()) {
+            state.gateways.addChange();
+        }
         for (int sessionId = 0; isSuspended && sessionId < state.directory.getSessionCount(); sessionId++) {
             LostHistory.markPossibleRepeats(sessionId, state.sessions, state.streams);
         }

@@ -28,8 +28,13 @@ final class GatewayTable {
 
     void setMembership(int clientId, boolean isRetired) {
         rows.raiseValue(ID_COUNT_ROW, 0, clientId + 1L);
-        rows.addValue(CHANGE_COUNT_ROW, 0, 1);
+        addChange();
         rows.setFlag(FIRST_RETIRED_FLAG_ROW + clientId, 0, isRetired);
+    }
+
+    /** Lost entries count as a change, because they may have held one. */
+    void addChange() {
+        rows.addValue(CHANGE_COUNT_ROW, 0, 1);
     }
 
     boolean isRetired(int clientId) {

@@ -20,6 +20,11 @@ public final class VenueQueries {
         this.stateSource = stateSource;
     }
 
+    /** Returns 0 if no gateway's batch has been applied since the last restore of a snapshot. */
+    public long getLastGatewayEntryTimeNs() {
+        return getState().venue.lastGatewayEntryTimeNs;
+    }
+
     public int getInstrumentCount() {
         return getState().matching.getInstrumentCount();
     }

@@ -33,6 +33,9 @@ final class VenueState extends LongTable {
     private final LongTable definitionRevision;
     private final LongTable configTime;
 
+    /** No snapshot holds it, so no result may depend on it. */
+    long lastGatewayEntryTimeNs;
+
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
         this.keptDayStart = new LongTable(memory, "venue.day-start", 1);

@@ -81,6 +81,28 @@ class CopyHolderScenarioTest {
     }
 
     @Test
+    void copiesToTheBackupOfAMembershipThatAForcedRecoveryHasLost() {
+        cluster.matchers.forEach(matcher -> matcher.node.getDisk().wipe());
+        cluster.matchers.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+        cluster.matchers.forEach(
+                matcher -> SimulatedOperator.forceRecovery(simulator, matcher, SimulatedNode.START_EPOCH_NS));
+        simulator.runFor(5 * SECOND_NS);
+        SimulatedOperator.resumeTrading(simulator, cluster.findLeader().orElseThrow());
+        startVenue(2, 0);
+        SimulatedNode neighbour = cluster.gateways.getLast().node;
+        neighbour.start();
+        simulator.runFor(SECOND_NS);
+        stopMatchers();
+        holdCancel();
+        neighbour.kill();
+
+        moveToBackup();
+
+        assertOrderIsCancelled();
+    }
+
+    @Test
     void copiesToABackupWhoseAddressHasChanged() {
         List<GatewayConfig> outdated = new ArrayList<>(plan.config().gateways());
         outdated.set(0, new GatewayConfig(outdated.getFirst().host(), 900, 901, 0));

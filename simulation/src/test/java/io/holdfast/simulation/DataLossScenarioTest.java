@@ -9,6 +9,7 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,12 +104,66 @@ class DataLossScenarioTest {
         venue.runForMs(15_000);
 
         MatcherMember leader = venue.cluster.findLeader().orElseThrow();
-        leader.node.execute(leader.getLog()::recordDataLoss);
+        leader.node.execute(() -> leader.getLog().recordDataLoss(0));
         venue.runForMs(100);
         venue.endFaults();
         venue.logOnWithReset(SessionVenue.PRIMARY);
 
         assertThat(findField(venue.waitForMessage("150=4"), 17)).isNotEqualTo(lostExecId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void recordsTheLossOnceAlthoughAForcedMatcherReturnsLate(long commandIntervalNs) {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        cluster.matchers.forEach(matcher -> matcher.node.getDisk().wipe());
+        cluster.matchers.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(SECOND_NS);
+        MatcherMember late = cluster.matchers.getLast();
+        SimulatedOperator.forceRecovery(simulator, late, SimulatedNode.START_EPOCH_NS - commandIntervalNs);
+        simulator.runFor(100 * MILLISECOND_NS);
+        cluster.matchers.subList(0, 2).forEach(matcher -> simulator.getNetwork().partition(matcher.node, late.node));
+        cluster.matchers
+                .subList(0, 2)
+                .forEach(matcher -> SimulatedOperator.forceRecovery(simulator, matcher, SimulatedNode.START_EPOCH_NS));
+        simulator.runFor(5 * SECOND_NS);
+        MatcherMember firstLeader = cluster.findLeader().orElseThrow();
+        assertThat(firstLeader.getGauge("trading_suspended")).isEqualTo(1);
+        SimulatedOperator.resumeTrading(simulator, firstLeader);
+        simulator.runFor(SECOND_NS);
+
+        firstLeader.node.powerOff();
+        simulator.runFor(SECOND_NS);
+        simulator.getNetwork().healAll();
+        simulator.runFor(5 * SECOND_NS);
+
+        assertThat(cluster.findLeader().orElseThrow().getGauge("trading_suspended"))
+                .isZero();
+    }
+
+    @Test
+    void datesTheLossThroughALeaderBeforeTheRestoredDisksWereStarted() {
+        simulator = new Simulator(1, plan.machines());
+        cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        simulator.runFor(SECOND_NS);
+        Instant copyTime = Instant.EPOCH.plusNanos(SimulatedNode.START_EPOCH_NS + simulator.getNowNs());
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.members.forEach(member -> member.node.kill());
+            simulator.runFor(SECOND_NS);
+            cluster.matchers.forEach(ClusterMember::startIfStopped);
+            simulator.runFor(5 * SECOND_NS);
+        }
+
+        MatcherMember leader = cluster.findLeader().orElseThrow();
+        SimulatedOperator.forceRecovery(simulator, leader, SimulatedNode.START_EPOCH_NS, 0b111);
+        simulator.runFor(SECOND_NS);
+
+        String lossTime =
+                SimulatedOperator.queryNote(simulator, leader).replaceAll(".*survived is from (\\S+Z).*", "$1");
+        assertThat(Instant.parse(lossTime)).isBetween(copyTime.minusSeconds(1), copyTime);
     }
 
     @Test

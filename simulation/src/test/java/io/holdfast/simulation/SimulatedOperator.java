@@ -63,8 +63,13 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     /** {@code holdfast force-recovery MATCHER}. */
     static void forceRecovery(Simulator simulator, MatcherMember matcher, long operatorTimeNs) {
+        forceRecovery(simulator, matcher, operatorTimeNs, /* reachedMatcherSet= */ 0);
+    }
+
+    static void forceRecovery(Simulator simulator, MatcherMember matcher, long operatorTimeNs, int reachedMatcherSet) {
         ForceRecoveryEncoder command = new ForceRecoveryEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .reachedMatcherSet(reachedMatcherSet)
                 .operatorTimeNs(operatorTimeNs);
         sendMessage(simulator, matcher, new UnsafeBuffer(command.buffer(), 0, command.limit()));
     }
@@ -128,6 +133,22 @@ final class SimulatedOperator implements Agent, LinkHandler {
                         .sessionCount()));
         simulator.runFor(TIMEOUT_NS);
         return sessionCount.get();
+    }
+
+    /** Returns the note that {@code holdfast status} shows. */
+    static String queryNote(Simulator simulator, MatcherMember matcher) {
+        QueryNodeEncoder query =
+                new QueryNodeEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
+        StringBuilder note = new StringBuilder();
+        sendMessage(simulator, matcher, new UnsafeBuffer(query.buffer(), 0, query.limit()), reply -> {
+            DirectBuffer text = new UnsafeBuffer();
+            new NodeStatusDecoder()
+                    .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
+                    .wrapNote(text);
+            note.append(text.getStringWithoutLengthUtf8(0, text.capacity()));
+        });
+        simulator.runFor(TIMEOUT_NS);
+        return note.toString();
     }
 
     /** {@code holdfast sessions move}, for a session at {@code gateway}. */

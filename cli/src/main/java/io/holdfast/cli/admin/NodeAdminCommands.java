@@ -135,8 +135,6 @@ public final class NodeAdminCommands {
             description =
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
-        private static final String SUSPENSION_NOTE = "the last entry that survived";
-
         @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
         private @Nullable String matcherName;
 
@@ -172,16 +170,17 @@ public final class NodeAdminCommands {
         private boolean tryRecordLossThroughLeader(OperatorClient client) {
             ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
             NodeStatus leader = status.findLeader().orElse(null);
-            if (leader == null
-                    || findSuspensionNote(status).isPresent()
-                    || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
+            if (leader == null || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
                 return false;
             }
             Broadcast broadcast = forceMatchers(client, List.of(leader.node()), status);
             broadcast.checkFailures();
+            // The disks may be a copy from before the `resume` of an earlier recovery. A repeated command changes no
+            // note.
+            Optional<String> earlierNote = findSuspensionNote(status);
             String note = Polling.pollUntil(
                             () -> findSuspensionNote(client.queryMatchers()),
-                            Optional::isPresent,
+                            found -> found.isPresent() && !found.equals(earlierNote),
                             Duration.ofSeconds(10))
                     .orElseThrow(
                             () -> new CommandException(
@@ -194,7 +193,7 @@ public final class NodeAdminCommands {
         }
 
         private static Optional<String> findSuspensionNote(ClusterStatus status) {
-            return status.findLeader().map(NodeStatus::note).filter(note -> note.contains(SUSPENSION_NOTE));
+            return status.findLeader().filter(NodeStatus::hasSuspensionNote).map(NodeStatus::note);
         }
 
         private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {

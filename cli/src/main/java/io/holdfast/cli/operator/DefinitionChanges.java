@@ -101,11 +101,14 @@ public record DefinitionChanges(
     /** Describes each row that may undo a command, because the files are an older copy. */
     public List<String> findReversals() {
         List<String> reversals = new ArrayList<>();
+        // A rekey before cluster version 4 leaves no revision that would show the files to be ahead.
+        boolean mayHaveLostRekey = revision.areFilesAhead()
+                || (revision.getClusterRevision() == 0 && revision.leader().hasSuspensionNote());
         for (RowChange row : rows) {
             if (revision.areFilesStale() && !row.isNew()) {
                 reversals.add(
                         row.describeChange() + " may undo a command that did not update these files" + REVERSAL_ADVICE);
-            } else if (row.changesPassword() && !revision.areFilesAhead()) {
+            } else if (row.changesPassword() && !mayHaveLostRekey) {
                 reversals.add(row.describeChange() + " may undo a 'sessions rekey'" + REVERSAL_ADVICE);
             }
         }

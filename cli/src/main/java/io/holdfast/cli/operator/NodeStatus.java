@@ -88,6 +88,11 @@ public record NodeStatus(
         return state == null ? "unreachable" : formatState(state);
     }
 
+    /** Tells whether the note says that trading is suspended after a loss of data. */
+    public boolean hasSuspensionNote() {
+        return note != null && note.contains("the last entry that survived");
+    }
+
     public boolean isMatcher() {
         return node.kind() == NodeId.Kind.MATCHER;
     }

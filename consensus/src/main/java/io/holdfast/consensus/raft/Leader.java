@@ -38,9 +38,6 @@ final class Leader {
     private final SuccessorSelector selector;
     private final DurationSampler replicationSampler;
 
-    /** That of the last entry which the disk held when this process started. */
-    private final long startupTimestampNs;
-
     private long termStartIndex;
     private long majorityContactNs;
     private long reviewedNs;
@@ -66,7 +63,6 @@ final class Leader {
         this.logClock = logClock;
         config = replica.config;
         log = replica.log;
-        startupTimestampNs = log.getLastTimestampNs();
         streams = Arrays.stream(replica.peers)
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
@@ -133,9 +129,12 @@ final class Leader {
         return true;
     }
 
-    void recordLoss() {
+    void recordLoss(long lastClientEntryTimeNs) {
         if (!hasRecordedLoss) {
-            DirectBuffer entry = applier.createDataLossEntry(startupTimestampNs);
+            DirectBuffer entry = applier.createDataLossEntry(
+                    lastClientEntryTimeNs != 0
+                            ? lastClientEntryTimeNs
+                            : log.getSnapshot().timestampNs());
             hasRecordedLoss = propose(entry, 0, entry.capacity());
         }
     }

@@ -34,6 +34,7 @@ final class Peer {
     boolean isReplacement;
     boolean isDiskConfirmed;
     boolean hasUnrecordedLoss;
+    long forceCommandId;
 
     /** False for a release that would stop at the entry of {@code StateMachine.createDataLossEntry}. */
     boolean canRecordLoss;
@@ -89,6 +90,7 @@ final class Peer {
         isReplacement = status.flags().isReplacement();
         isDiskConfirmed = status.flags().isDiskConfirmed();
         hasUnrecordedLoss = status.hasUnrecordedLoss() == 1;
+        forceCommandId = status.forceCommandId();
         canRecordLoss = status.hasUnrecordedLoss() != StatusDecoder.hasUnrecordedLossNullValue();
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();

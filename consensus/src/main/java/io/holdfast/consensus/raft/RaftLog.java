@@ -314,14 +314,19 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void forceRecovery(int reachedSet) {
-        repair.acceptDataLoss();
-        gate.forceRecovery(reachedSet);
+        forceRecovery(reachedSet, /* commandId= */ 0);
     }
 
     @Override
-    public void recordDataLoss() {
+    public void forceRecovery(int reachedSet, long commandId) {
+        repair.acceptDataLoss();
+        gate.forceRecovery(reachedSet, commandId);
+    }
+
+    @Override
+    public void recordDataLoss(long lastClientEntryTimeNs) {
         if (leader.isEstablished() && replica.clientCount == 0) {
-            leader.recordLoss();
+            leader.recordLoss(lastClientEntryTimeNs);
         }
     }
 

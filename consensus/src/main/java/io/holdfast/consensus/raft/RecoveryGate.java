@@ -1,6 +1,8 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.raft.RecoveryEvidence.OwnDisk;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +24,18 @@ final class RecoveryGate {
     private final SurvivingLogs survivingLogs;
     private final LogPosition proven = new LogPosition();
     private final LogPosition required = new LogPosition();
+    /** The commands that are known to precede {@link #lossTerm}. */
+    private final Set<Long> recordedCommandIds = new HashSet<>();
 
     private boolean isClosed = true;
     private boolean hasEvidence;
     private boolean isForced;
     private boolean hasBeenForced;
     private boolean hasUnrecordedLoss;
+    private long forceCommandId;
+    /** The first term with a leader after the forced recovery, or 0. A log that reaches it has the entry of that loss. */
+    private long lossTerm;
+
     private boolean isDiskConfirmed;
     private long learnedTerm;
     private long targetTerm;
@@ -80,7 +88,7 @@ final class RecoveryGate {
         return isDiskConfirmed;
     }
 
-    void forceRecovery(int reachedSet) {
+    void forceRecovery(int reachedSet, long commandId) {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
             if (isForced) {
@@ -90,7 +98,13 @@ final class RecoveryGate {
             isForced = true;
             hasBeenForced = true;
             hasUnrecordedLoss = true;
+            forceCommandId = commandId;
+            lossTerm = 0;
         }
+    }
+
+    long getForceCommandId() {
+        return forceCommandId;
     }
 
     boolean hasBeenForced() {
@@ -103,12 +117,12 @@ final class RecoveryGate {
 
     /** Tells whether a leader that is elected now may lack committed entries, and every member present can record that. */
     boolean mustRecordLoss(long nowNs) {
-        boolean isElectionForced = hasUnrecordedLoss;
+        boolean isElectionForced = hasUnrecordedLoss && !isLossInLog(forceCommandId);
         for (Peer peer : replica.peers) {
             if (peer.isHeard(nowNs) && !peer.canRecordLoss) {
                 return false;
             }
-            isElectionForced |= peer.isHeard(nowNs) && peer.hasUnrecordedLoss;
+            isElectionForced |= peer.isHeard(nowNs) && peer.hasUnrecordedLoss && !isLossInLog(peer.forceCommandId);
         }
         return isElectionForced;
     }
@@ -117,6 +131,14 @@ final class RecoveryGate {
     void onLeaderLog(long term, long lastIndex) {
         targetIndex = term == targetTerm ? Math.max(targetIndex, lastIndex - MAX_RECOVERED_LAG) : lastIndex;
         targetTerm = term;
+        if (lossTerm == 0 && hasUnrecordedLoss) {
+            lossTerm = term;
+            recordedCommandIds.clear();
+            recordedCommandIds.add(forceCommandId);
+            for (Peer peer : replica.peers) {
+                recordedCommandIds.add(peer.forceCommandId);
+            }
+        }
     }
 
     /** Opens the gate once the current leader's log is durable and applied up to the noted end. */
@@ -174,6 +196,13 @@ final class RecoveryGate {
         return !isClosed || (hasEvidence && evidence.hasLogCovering(getRequiredPosition()))
                 ? null
                 : evidence.describeMissingEvidence();
+    }
+
+    private boolean isLossInLog(long commandId) {
+        return commandId > 0
+                && recordedCommandIds.contains(commandId)
+                && lossTerm > 0
+                && replica.log.getLastTerm() >= lossTerm;
     }
 
     private OwnDisk classifyOwnDisk() {

@@ -77,6 +77,7 @@ final class StatusBroadcaster {
                 .appliedIndex(applier.getAppliedIndex())
                 .snapshotIndex(replica.log.getSnapshot().index())
                 .hasUnrecordedLoss((short) (gate.hasUnrecordedLoss() ? 1 : 0))
+                .forceCommandId(gate.getForceCommandId())
                 .clientCount(replica.clientCount)
                 .linkEpoch(replica.getLinkEpoch())
                 .leaderIndex((byte) getSupportedLeader())

@@ -66,10 +66,11 @@ public final class NodeControl {
             return CommandOutcome.CONFLICT;
         }
         LOG.warn("an operator forces a recovery");
+        long lastGatewayEntryTimeNs = replica.getLastGatewayEntryTimeNs();
         log.executeCommand(replicatedLog -> {
             log.getEngineProxy().setMinRecoveryTimeNs(operatorTimeNs);
-            replicatedLog.forceRecovery(Math.max(0, reachedMatcherSet));
-            replicatedLog.recordDataLoss();
+            replicatedLog.forceRecovery(Math.max(0, reachedMatcherSet), operatorTimeNs);
+            replicatedLog.recordDataLoss(lastGatewayEntryTimeNs);
         });
         return CommandOutcome.OK;
     }

@@ -94,6 +94,10 @@ public final class Replica implements StateMachine {
         return lastEntryTimeNs;
     }
 
+    public long getLastGatewayEntryTimeNs() {
+        return engine.getVenue().getLastGatewayEntryTimeNs();
+    }
+
     public long getLastEntryTerm() {
         return lastEntryTerm;
     }
