@@ -12,9 +12,6 @@ import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
-import io.holdfast.platform.link.Credential;
-import io.holdfast.platform.link.Keyring;
-import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -116,13 +113,7 @@ public final class MoveCommands {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             // No node checks the role unless the session needs a Logout.
-            Keyring keyring =
-                    file.config().createCredentials(NodeId.OPERATOR).keyring().get();
-            if (keyring.findOwnCredential()
-                    .filter(own -> own.role() == Credential.Role.READ_ONLY)
-                    .isPresent()) {
-                OperatorClient.checkOutcome(CommandOutcome.FORBIDDEN, "the move of " + senderCompId);
-            }
+            client.refuseReadOnlyRole("the move of " + senderCompId);
             NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
             BrokerEntry broker = file.readBrokers().stream()
                     .filter(row -> row.senderCompId().equals(senderCompId))

@@ -7,6 +7,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
@@ -210,6 +211,15 @@ public final class OperatorClient implements AutoCloseable {
     /** Returns the unsplit items of the ResultPage that answers {@code request}. */
     public DirectBuffer readBytes(NodeId node, NodeRequest request) {
         return readPage(node, request).items();
+    }
+
+    /** Throws if the local credentials file lists this operator as read-only. */
+    public void refuseReadOnlyRole(String description) {
+        Optional<Credential> credential =
+                config.createCredentials(NodeId.OPERATOR).keyring().get().findOwnCredential();
+        if (credential.filter(own -> own.role() == Credential.Role.READ_ONLY).isPresent()) {
+            checkOutcome(CommandOutcome.FORBIDDEN, description);
+        }
     }
 
     /** Throws, with the exit code for {@code outcome}, unless it is OK. */
