@@ -3,7 +3,8 @@
 Found by a model that read the project's history.
 
 **How it showed.** Without a warm-up, a start at peak flow had [354,424 rejects](gateway-speed.md). A restarted gateway on one
-busy core answered 100,000 orders of 200 sessions with 5,587 notices and 27 rejects.
+busy core answered 100,000 orders of 200 sessions with 5,587 notices and 27 rejects. Of 300,000 it refused 66,300
+and finished after 3.6 s; with the fix it accepted all in 2.9 s.
 
 **Cause.** The first Logon ends the warm-up, and the gateway charged its own slowness to the cluster. A notice or reject needs a
 commit too, so it came no sooner than the answer would have.

@@ -276,6 +276,18 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void acceptsAReplaceThatEndsItsOrderBeyondTheAllowance() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        venue.exchangeMessage(venue.logOn(1), "D|11=SELL|55=SYM0|54=2|38=4|40=2|44=5");
+        venue.receiveMessages(heavy, 1);
+        floodUntilRefusalsAreUnstored();
+
+        String answer = venue.exchangeMessage(heavy, formatReplace("END", "A0").replace("38=20", "38=4"));
+
+        assertThat(answer).contains("|150=5|", "|39=2|");
+    }
+
+    @Test
     void restrictsTheFirmWhoseReplacesFillTheMemory() {
         LimitedVenue small = new LimitedVenue(24 << 20, 0, SessionLimits.NONE);
         ScriptedBroker replacing = small.logOn(0);
