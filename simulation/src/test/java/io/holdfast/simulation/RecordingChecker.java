@@ -28,6 +28,9 @@ final class RecordingChecker {
     /** A leader may use its own clock while that is close to the majority's. */
     private static final long MAX_LOG_TIME_ERROR_NS = 500 * MILLISECOND_NS;
 
+    /** For this long after a fault has ended, a connection that it ends may still deliver messages. */
+    private static final long MAX_DISCONNECT_DELAY_NS = 1000 * MILLISECOND_NS;
+
     private static final Set<DisconnectReason> LOSS_REASONS = Set.of(
             DisconnectReason.LOGOUT_BY_VENUE, DisconnectReason.CLOSED_BY_VENUE, DisconnectReason.SILENCE_TIMEOUT);
 
@@ -112,13 +115,17 @@ final class RecordingChecker {
         SessionProfile profile = history.getProfile();
         Event event = new Event();
         Event connect = new Event();
+        long lastReceivedNs = 0;
         for (int index = 0; index < history.getEventCount(); index++) {
             EventType type = history.getEvent(index, event).getType();
             if (type == EventType.CONNECTED) {
                 history.getEvent(index, connect);
+            } else if (type.isReceived() && type != EventType.LOGOUT) {
+                lastReceivedNs = event.getTimeNs();
             } else if (type == EventType.DISCONNECTED && LOSS_REASONS.contains(event.getDisconnectReason())) {
                 Interval connection = new Interval(connect.getTimeNs(), event.getTimeNs());
-                if (!getGatewayFaults(profile.name(), connect.getCode()).mayEndConnection(connection, injectedFaults)
+                Interval end = new Interval(lastReceivedNs - MAX_DISCONNECT_DELAY_NS, event.getTimeNs());
+                if (!getGatewayFaults(profile.name(), connect.getCode()).mayEndConnection(end, injectedFaults)
                         && !simulation.mayReadSlowly(profile)
                         && !events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
                         && !(resetsAtEndOfDay(profile) && events.mayCloseDay(connection))) {

@@ -101,6 +101,10 @@ final class GatewayRecords {
         }
         GatewayFaults faults = getFaultsAt(responseIndex);
         Interval readInterval = getInterval(firstIndex, lastIndex);
+        if (getFaultsAt(lastIndex).mayLackLeader(readInterval)) {
+            // A node that has returned may still be waiting to submit its records.
+            return true;
+        }
         int noticeIndex = noticeIndexes.get(requestIndex);
         return (faults.mayLoseDisk(getInterval(requestIndex, lastIndex)) || faults.mayBeUnreachable(readInterval))
                 && (noticeIndex != responseIndex || mayMissCopies(requestIndex, noticeIndex, readInterval));
