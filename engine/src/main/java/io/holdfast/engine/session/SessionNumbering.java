@@ -118,8 +118,8 @@ public final class SessionNumbering {
         }
         rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
+        startMoveIfRequested(record);
         if (record.closesSession() == Flag.TRUE) {
-            startMoveIfRequested(record);
             endConnection(sessionId, CLOSED);
         }
     }
@@ -346,7 +346,11 @@ public final class SessionNumbering {
 
     private void startMoveIfRequested(SequenceRecordDecoder record) {
         int timeoutS = record.reconnectTimeoutS();
-        if (timeoutS != 0
+        boolean mayStartMove = table.version.isAtLeast(ClusterVersion.V4)
+                ? !movingSessions.isMoving(record.sessionId())
+                : record.closesSession() == Flag.TRUE;
+        if (mayStartMove
+                && timeoutS != 0
                 && timeoutS != SequenceRecordDecoder.reconnectTimeoutSNullValue()
                 && table.version.isAtLeast(ClusterVersion.V3)
                 && table.isLoggedOn(record.sessionId())) {

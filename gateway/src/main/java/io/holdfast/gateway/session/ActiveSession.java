@@ -181,6 +181,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     void logOutForMove(SessionMove move) {
         if (isConnected() && protocol.logOutForMove(move.logoutText(), move.maxLogoutWaitNs())) {
             reconnectTimeoutS = move.reconnectTimeoutS();
+            outbound.setReconnectTimeoutS(reconnectTimeoutS);
             scheduler.scheduleWork(this);
         }
     }

@@ -28,6 +28,7 @@ final class OutboundSequence {
     private long lastHeldSeqNum;
     private long lastStoredSeqNum;
     private boolean hasSentLogout;
+    private int reconnectTimeoutS;
     private int outagePhase;
 
     /** The position of the record that has ended the last outage, until a report waits for it. Otherwise 0. */
@@ -113,11 +114,16 @@ final class OutboundSequence {
                 output.getMessages(), nextSeqNum++, buffer, offset, pendingStatus, false, possResend);
     }
 
+    /** The record of the Logout carries {@code timeoutS}, so that it also holds if no closing record follows. */
+    void setReconnectTimeoutS(int timeoutS) {
+        reconnectTimeoutS = timeoutS;
+    }
+
     FixWriter beginSessionMessage(int msgType) {
         hasSentLogout |= msgType == MsgTypes.LOGOUT;
         // The Logon entry is itself the record of the reply.
         if (nextSeqNum != grant.replySeqNum()) {
-            beginLocalRecord();
+            beginLocalRecord().reconnectTimeoutS(msgType == MsgTypes.LOGOUT ? reconnectTimeoutS : 0);
             output.holdUntil(recordWriter.appendRecord());
         }
         return encoder.beginMessage(output.getMessages(), msgType, nextSeqNum++);
@@ -186,9 +192,9 @@ final class OutboundSequence {
         recordWriter.appendRecord();
     }
 
-    private void beginLocalRecord() {
+    private SequenceRecordEncoder beginLocalRecord() {
         uncommittedLocalCount++;
-        beginRecord().seqNum(nextSeqNum);
+        return beginRecord().seqNum(nextSeqNum);
     }
 
     private SequenceRecordEncoder beginRecord() {

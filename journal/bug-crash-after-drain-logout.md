@@ -1,0 +1,15 @@
+# A gateway crash after a drain's Logout fired cancel-on-disconnect at once
+
+Found by a model that made the simulation's checks strict, and by seed 22001077 at 10c13c26.
+
+**How it showed.** A broker got the Logout of a drain, and the gateway was killed before the broker's answer. The broker logged on at its
+backup at once, and its day order had been cancelled.
+
+**Cause.** Only the record that closes the connection carried the reconnect timeout.
+
+**Fix.** The Logout's own record carries it too, and from cluster version 4 starts the timeout. If the Logout left without a majority,
+and its gateway then fails, the orders are still cancelled early: the matchers act on that failure before they have its journal.
+
+**Test.** `DrainCrashScenarioTest`, whose last case is expected to fail.
+
+**Cost.** If the gateway dies between that record's commit and the write of the Logout, the cancel waits although the broker saw no Logout.

@@ -1,0 +1,59 @@
+package io.holdfast.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.testsupport.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway crashes between the Logout of its drain and the broker's answer. */
+class DrainCrashScenarioTest {
+    private final SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsOrdersUntilTheLogon(boolean restartsGateway) {
+        venue.drainPrimary(90);
+        venue.primary.kill();
+        venue.cluster.gateways.getFirst().isInService = restartsGateway;
+        venue.endFaults();
+        venue.runForMs(5000);
+
+        venue.logOn(SessionVenue.BACKUP);
+        venue.runForMs(1500);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertThat(getLeaderGauge("absent_sessions")).isZero();
+    }
+
+    @Test
+    void cancelsOrdersAtTheReconnectTimeout() {
+        venue.drainPrimary(10);
+        venue.primary.kill();
+
+        venue.runForMs(9500);
+        assertThat(getLeaderGauge("resting_orders")).isOne();
+        venue.runForMs(1000);
+        assertThat(getLeaderGauge("resting_orders")).isZero();
+    }
+
+    @Test
+    void keepsOrdersUntilTheLogonIfTheLogoutLeftWithoutAMajority() {
+        venue.cluster.matchers.forEach(matcher -> matcher.node.kill());
+        venue.drainPrimary(90);
+        venue.primary.kill();
+        venue.endFaults();
+
+        venue.logOn(SessionVenue.BACKUP);
+
+        String ordStatus = venue.requestOrdStatus();
+        KnownIssue.expectFailure(
+                "OrdStatus after the drain",
+                () -> assertThat(ordStatus).as("OrdStatus after the drain").isEqualTo("0"));
+    }
+
+    private long getLeaderGauge(String name) {
+        return venue.cluster.findLeader().orElseThrow().getGauge(name);
+    }
+}
