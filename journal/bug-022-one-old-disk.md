@@ -29,3 +29,8 @@ instead: 1 and 2 would become another cluster, but that would stop the running g
 **Test.** `RecoveryGateTest.waitsWithFormattedDiskBesideMemberThatNeverRan`.
 
 **Cost.** The first start needs 3 of 3, 4 of 5 or 6 of 7 matchers, or `confirm-disks`.
+
+## On a cluster
+
+With 0fc5799f, `instruments halt` exited with 0 and was then lost, and the two empty logs elected a leader. With the fixes, the halt exited with 3.
+The empty logs waited, and the acknowledged order was there once the third matcher had returned.

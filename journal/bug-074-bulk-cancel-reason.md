@@ -2,8 +2,7 @@
 
 **Found by** the model that wrote the bulk cancels, as a stated limit.
 
-**Symptom.** After a disconnect, a close and another disconnect before the sweep, an order was reported as expired instead of cancelled. It was shown
-in the engine alone, since a cluster sweeps too quickly.
+**Symptom.** After a disconnect, a close and another disconnect before the sweep, an order was reported as expired instead of cancelled.
 
 **Cause.** A barrier overwrote the previous one of its scope, so the one between them looked like the first.
 
@@ -13,3 +12,6 @@ in the engine alone, since a cluster sweeps too quickly.
 compares exact reasons.
 
 **Cost.** Four new state regions, which are empty otherwise.
+
+**On a cluster.** With fsyncs of 60 ms, `cancel-firm`, `close-day` and `cancel-firm` all preceded the sweep of most of 100,000 orders. 0fc5799f reported
+90,272 of them as expired. With the fix, all were reported as cancelled.

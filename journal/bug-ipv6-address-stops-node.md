@@ -11,3 +11,6 @@ Found by a model that checked assumptions about outside systems.
 **Test.** `Ipv4OnlyHostTest`.
 
 **Cost.** None.
+
+**On a cluster.** With IPv6 turned off in the JVMs, `replace-matcher --host ::1` stopped both other matchers and the gateway of 0fc5799f. With the fix,
+they ran on and acknowledged an order.

@@ -12,3 +12,6 @@ opened later, so a snapshot could count on lost bytes.
 **Test.** `ReportRepairTest.syncsEachSegmentBeforeClosingIt`.
 
 **Cost.** The same fsyncs, earlier, on the writer's thread.
+
+**On a cluster.** A preloaded library followed the writes, syncs and closes of report segments. 0fc5799f closed one with unsynced writes, and the fix
+none. No write-back error was injected.

@@ -14,6 +14,8 @@ show that heartbeats survive slow disks at this size.
 
 ## Tests that failed once on an overloaded machine
 
+The first two were [examined later](intermittent-tests.md).
+
 | test | load average | what is known |
 | --- | --- | --- |
 | `LeaderFaultBenchTest.measuresPartitionsUnderTheGivenFailureTimeout` | About 115 | A fault had no leader change. 32 such faults at a load of 80 each had one. The fault may have hit a matcher that had just stopped leading. |
