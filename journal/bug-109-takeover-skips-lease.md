@@ -14,7 +14,12 @@ the peak load gets 4,140,000 responses in ten minutes, and reading stops at 15/1
 **What remains.** 429 skips without a reset exhaust a 32-bit MsgSeqNum. A lease that grows with the time since the gateway's last
 commit would skip fewer numbers in a prompt takeover, but log time can stand still, and a number would then be reused.
 
-**Test.** `SequenceRepairScenarioTest.fillsTheGapOfATakeoverInOneResendChunk`. Its `skipsLessThanOneResendChunkInATakeover` is
+A skip of 2,048 plus twice the requests that the Logon's MsgSeqNum shows was built. It made the ordinary takeover shorter than one
+chunk. But a standby engine that knew nothing of an outage's 3,000 requests got a reply numbered 2,051 after 3,002, so it was
+removed. Nothing else bounds what a cut-off gateway has sent, so the skip cannot be below the ten minutes that a session must survive.
+
+**Test.** `SequenceRepairScenarioTest.fillsTheGapOfATakeoverInOneResendChunk` and
+`numbersATakeoverAboveAnOutageOfWhichTheBrokersStandbyKnowsNothing`. Its `skipsLessThanOneResendChunkInATakeover` is
 expected to fail.
 
 **Cost.** A lower `sequence_lease` shortens the skip, and the outage that a busy session survives.

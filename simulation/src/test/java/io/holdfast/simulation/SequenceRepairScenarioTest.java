@@ -175,6 +175,21 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void numbersATakeoverAboveAnOutageOfWhichTheBrokersStandbyKnowsNothing() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        cutOffPrimary(venue);
+        for (int count = 1; count <= 3000; count++) {
+            venue.broker.sendMessage("H", "11=Q" + count + "|55=SYM0|54=1");
+            venue.runForMs(2);
+        }
+        int lastSeqNum = getSeqNum(venue.waitForMessage("379=Q3000"));
+
+        venue.broker.tryLogOn(BACKUP, 3, "141=N");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isGreaterThan(lastSeqNum);
+    }
+
+    @Test
     void skipsLessThanOneResendChunkInATakeover() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.powerOff();

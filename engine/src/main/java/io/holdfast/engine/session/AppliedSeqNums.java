@@ -8,7 +8,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** Numbered bitmaps of the inbound MsgSeqNums of applied requests that may yet arrive on another way. */
 final class AppliedSeqNums {
-    /** Twice the default lease. It bounds the work for a broker that jumps ahead with a SequenceReset. */
+    /** Above the default lease. It bounds the work for a broker that jumps ahead with a SequenceReset. */
     private static final long MAX_BIT_COUNT = 1 << 23;
 
     /** The number of the bitmap's first bit. */

@@ -33,7 +33,7 @@ final class OrderFlow {
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
 
     private static final int WAIT_DECAY_DIVISOR = 8;
-    private static final int MAX_GAP_INDEX = 1 << 22;
+    private static final int MAX_GAP_INDEX = 1 << 23;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
     private final LoopClock clock;
