@@ -13,7 +13,8 @@ import java.util.TreeSet;
 
 /** Decides which disconnects of one session may have fired cancel-on-disconnect, and which must have. */
 final class Disconnects {
-    private record Disconnect(int index, DisconnectReason reason, Interval connection, boolean hasMoveLogout) {}
+    private record Disconnect(
+            int index, DisconnectReason reason, Interval connection, boolean hasLogonReply, boolean hasMoveLogout) {}
 
     private final List<Fault> faults;
     private final GatewayRecords records;
@@ -33,24 +34,27 @@ final class Disconnects {
         Event event = new Event();
         long connectNs = 0;
         boolean isConnected = false;
+        boolean hasLogonReply = false;
         boolean hasMoveLogout = false;
         for (int index = 0; index < history.getEventCount(); index++) {
             switch (history.getEvent(index, event).getType()) {
                 case CONNECTED -> {
                     connectNs = event.getTimeNs();
                     isConnected = true;
+                    hasLogonReply = false;
                     hasMoveLogout = false;
                 }
                 case LOGOUT -> hasMoveLogout = event.hasFlag(Event.MOVE_LOGOUT);
                 case DISCONNECTED -> {
                     if (isConnected) {
                         Interval connection = new Interval(connectNs, event.getTimeNs());
-                        disconnectsSinceLogon.add(
-                                new Disconnect(index, event.getDisconnectReason(), connection, hasMoveLogout));
+                        disconnectsSinceLogon.add(new Disconnect(
+                                index, event.getDisconnectReason(), connection, hasLogonReply, hasMoveLogout));
                     }
                     isConnected = false;
                 }
                 case LOGON -> {
+                    hasLogonReply = true;
                     Interval logon = new Interval(connectNs, event.getTimeNs());
                     disconnectsSinceLogon.forEach(disconnect -> classifyDisconnect(disconnect, logon));
                     disconnectsSinceLogon.clear();
@@ -98,8 +102,7 @@ final class Disconnects {
     }
 
     private boolean mustCancel(Disconnect disconnect, GatewayFaults gateway, Interval nextLogon) {
-        DisconnectReason reason = disconnect.reason();
-        if (reason == DisconnectReason.LOGON_FAILED) {
+        if (!disconnect.hasLogonReply()) {
             return false;
         }
         // A gateway that cannot hear the broker keeps the connection, and may still end it for a drain.
@@ -109,6 +112,7 @@ final class Disconnects {
                 : disconnectNs;
         Optional<Interval> deadline = gateway.findReconnectDeadline(
                 new Interval(disconnect.connection().startNs(), endNs));
+        DisconnectReason reason = disconnect.reason();
         boolean hasOtherLogout = !disconnect.hasMoveLogout()
                 && (reason == DisconnectReason.LOGOUT_BY_VENUE || reason == DisconnectReason.LOGOUT_BY_BROKER);
         if (deadline.isEmpty() || hasOtherLogout) {
