@@ -44,6 +44,7 @@ final class Peer {
     boolean isSnapshotDue;
     boolean isWritingSnapshot;
     boolean isDiskStalled;
+    long diskStallSeenNs = Long.MIN_VALUE;
 
     /** The member's wall clock minus this replica's monotonic clock. The message's delay makes it too low. */
     long clockOffsetNs;
@@ -97,6 +98,7 @@ final class Peer {
         isSnapshotDue = status.flags().isSnapshotDue();
         isWritingSnapshot = status.flags().isWritingSnapshot();
         isDiskStalled = status.flags().isDiskStalled();
+        diskStallSeenNs = isDiskStalled ? nowNs : diskStallSeenNs;
         clockOffsetNs = status.clockTimeNs() - nowNs;
         agreedOffsetNs =
                 status.agreedTimeNs() == ReplicatedLog.NO_TIME ? Long.MIN_VALUE : status.agreedTimeNs() - nowNs;

@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /** The state that all parts of the protocol share, and its transitions. */
 final class Replica {
+    /** Repeated stalls would otherwise change the count of reached members too often for any comparison of it to last. */
+    private static final long DISK_STALL_MEMORY_NS = 1_500_000_000L;
+
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     enum State {
@@ -89,7 +92,8 @@ final class Replica {
     int countReachedMembers(long nowNs) {
         int memberCount = 0;
         for (Peer peer : peers) {
-            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !peer.isDiskStalled ? 1 : 0;
+            boolean hasStalled = peer.isDiskStalled || peer.diskStallSeenNs > nowNs - DISK_STALL_MEMORY_NS;
+            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !hasStalled ? 1 : 0;
         }
         return memberCount;
     }

@@ -98,6 +98,23 @@ class ElectionTest {
     }
 
     @Test
+    void yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly() {
+        int stallingFollower = cluster.findFollower(2);
+        network.partition(cluster.getNode(stallingFollower), cluster.getNode(follower));
+        for (int stallCount = 0; stallCount < 10; stallCount++) {
+            if (stallCount == 2) {
+                network.partition(cluster.getNode(leader), cluster.getNode(follower));
+            }
+            for (long stallNs : new long[] {1000 * MS, 0}) {
+                cluster.getLog(stallingFollower).setReadStallNs(stallNs);
+                cluster.runFor(150 * MS);
+            }
+        }
+
+        assertThat(cluster.findLeader()).isNotEqualTo(leader);
+    }
+
+    @Test
     void keepsLeaderWhenAllMembersStallTogether() {
         cluster.simulator.getNodes().forEach(SimulatedNode::pause);
         cluster.runFor(300 * MS);
