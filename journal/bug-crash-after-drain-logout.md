@@ -7,9 +7,9 @@ backup at once, and its day order had been cancelled.
 
 **Cause.** Only the record that closes the connection carried the reconnect timeout.
 
-**Fix.** The Logout's own record carries it too, and from cluster version 4 starts the timeout. If the Logout left without a majority,
-and its gateway then fails, the orders are still cancelled early: the matchers act on that failure before they have its journal.
+**Fix.** The Logout's own record carries it too, and from cluster version 4 starts the timeout. A Logout no longer
+[leaves without a majority](bug-drain-logout-precedes-its-timeout.md).
 
-**Test.** `DrainCrashScenarioTest`, whose last case is expected to fail.
+**Test.** `DrainCrashScenarioTest`.
 
 **Cost.** If the gateway dies between that record's commit and the write of the Logout, the cancel waits although the broker saw no Logout.

@@ -249,6 +249,9 @@ final class BatchApplier {
         if (maxOrderId != HeldRequestTable.SETTLED && !wasDuplicate) {
             // The field is negative in a copy of schema version 2.
             long noticeOrderId = Math.max(0, held.orderId());
+            if (maxOrderId != Long.MAX_VALUE && Messages.isRefusedByGateway(request.refusal())) {
+                listener.onLateRefusal(request.sessionId());
+            }
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
             onOrderProgress(

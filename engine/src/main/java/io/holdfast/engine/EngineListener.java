@@ -15,6 +15,9 @@ public interface EngineListener extends SessionListener {
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}
 
+    /** A request that a gateway has refused arrives after a later Logon of its session. */
+    default void onLateRefusal(int sessionId) {}
+
     /** Also called for a repeated registration. */
     default void onClientRegistered(int clientId) {}
 

@@ -12,6 +12,7 @@ import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
+import io.holdfast.protocol.sbe.LateRefusalAppliedDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import io.holdfast.protocol.sbe.OrderRateStateDecoder;
@@ -58,6 +59,7 @@ final class MatcherMessageRouter {
             case ReportDeliveryDecoder.TEMPLATE_ID -> onReport(buffer, offset);
             case SessionStateDecoder.TEMPLATE_ID -> onSessionState(buffer, offset);
             case OrderRateStateDecoder.TEMPLATE_ID -> onOrderRateState(buffer, offset);
+            case LateRefusalAppliedDecoder.TEMPLATE_ID -> onLateRefusal(buffer, offset);
             case SessionDefinitionDecoder.TEMPLATE_ID -> onSessionDefinition(buffer, offset);
             case BudgetStateDecoder.TEMPLATE_ID ->
                 directory
@@ -115,6 +117,15 @@ final class MatcherMessageRouter {
         session = entry.getActive();
         if (session != null && state.sessionEpoch() == session.getEpoch()) {
             session.onSessionState(state);
+        }
+    }
+
+    private void onLateRefusal(DirectBuffer buffer, int offset) {
+        ActiveSession session = directory.findActive(new LateRefusalAppliedDecoder()
+                .wrapAndApplyHeader(buffer, offset, header)
+                .sessionId());
+        if (session != null) {
+            session.requestOrderReload();
         }
     }
 

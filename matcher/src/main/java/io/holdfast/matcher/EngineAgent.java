@@ -348,6 +348,11 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onLateRefusal(int sessionId) {
+            gatewayOutput.onLateRefusal(sessionId);
+        }
+
+        @Override
         public void onLocalMessage(int sessionId) {
             gatewayOutput.onLocalMessage(sessionId);
         }

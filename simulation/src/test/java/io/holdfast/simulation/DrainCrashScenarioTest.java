@@ -2,7 +2,6 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,18 +38,20 @@ class DrainCrashScenarioTest {
     }
 
     @Test
-    void keepsOrdersUntilTheLogonIfTheLogoutLeftWithoutAMajority() {
+    void keepsOrdersUntilTheLogonIfTheDrainStartedWithoutAMajority() {
         venue.cluster.matchers.forEach(matcher -> matcher.node.kill());
-        venue.drainPrimary(90);
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 90);
+        venue.runForMs(3000);
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
+        venue.cluster.repairAll();
+        venue.waitForMessage("35=5");
         venue.primary.kill();
         venue.endFaults();
 
         venue.logOn(SessionVenue.BACKUP);
 
         String ordStatus = venue.requestOrdStatus();
-        KnownIssue.expectFailure(
-                "OrdStatus after the drain",
-                () -> assertThat(ordStatus).as("OrdStatus after the drain").isEqualTo("0"));
+        assertThat(ordStatus).isEqualTo("0");
     }
 
     private long getLeaderGauge(String name) {

@@ -18,13 +18,14 @@ class GatewayLossScenarioTest {
     void finishesADrainOnlyOnceItsReconnectTimeoutsAreCommitted() {
         venue.pauseMatchers();
         SimulatedOperator.setDraining(venue.simulator, gateway, /* isDraining= */ true, 90);
-        venue.waitForMessage("35=5");
-        venue.broker.closeConnection();
         venue.runForMs(3000);
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
         assertThat(SimulatedOperator.querySessionCount(venue.simulator, gateway))
                 .isEqualTo(1);
 
         venue.endFaults();
+        venue.waitForMessage("35=5");
+        venue.broker.closeConnection();
         venue.runForMs(100);
         assertThat(SimulatedOperator.querySessionCount(venue.simulator, gateway))
                 .isZero();
@@ -51,6 +52,20 @@ class GatewayLossScenarioTest {
         loseGatewayInOutage(areMatchersPaused);
 
         assertNoSellTrades();
+    }
+
+    @Test
+    void firesAtOnceIfTheBrokerLeavesBeforeTheLogoutOfADrain() {
+        venue.pauseMatchers();
+        SimulatedOperator.setDraining(venue.simulator, gateway, /* isDraining= */ true, 90);
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+
+        venue.endFaults();
+        venue.runForMs(500);
+
+        assertThat(countRestingOrders()).isZero();
     }
 
     @Test

@@ -204,6 +204,22 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void describesTheOrderOfARefusalThatWasCommittedAfterAMove() {
+        cluster.gateways.getLast().node.kill();
+        startOutage();
+        refuseReplace("K", "X");
+        primary.pause();
+        cluster.gateways.getLast().node.start();
+        moveToBackup(true);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        startOutage();
+
+        assertNotices(OPEN_STATE, "K");
+    }
+
+    @Test
     void fetchesAnEvictedOrderFromAMinority() {
         evictFinishedOrders();
         cluster.matchers.subList(0, 2).forEach(matcher -> matcher.node.kill());

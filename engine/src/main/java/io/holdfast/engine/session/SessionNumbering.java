@@ -346,15 +346,20 @@ public final class SessionNumbering {
 
     private void startMoveIfRequested(SequenceRecordDecoder record) {
         int timeoutS = record.reconnectTimeoutS();
-        boolean mayStartMove = table.version.isAtLeast(ClusterVersion.V4)
-                ? !movingSessions.isMoving(record.sessionId())
-                : record.closesSession() == Flag.TRUE;
-        if (mayStartMove
-                && timeoutS != 0
-                && timeoutS != SequenceRecordDecoder.reconnectTimeoutSNullValue()
-                && table.version.isAtLeast(ClusterVersion.V3)
-                && table.isLoggedOn(record.sessionId())) {
-            movingSessions.startMove(record.sessionId(), timeoutS);
+        int sessionId = record.sessionId();
+        boolean hasTimeout = timeoutS != 0 && timeoutS != SequenceRecordDecoder.reconnectTimeoutSNullValue();
+        boolean isClosing = record.closesSession() == Flag.TRUE;
+        boolean isVersion4 = table.version.isAtLeast(ClusterVersion.V4);
+        if (!table.isLoggedOn(sessionId)) {
+            return;
+        }
+        // The Logout of an announced move restarts its timeout, and a close without that Logout withdraws it.
+        if (isVersion4 && (isClosing ? !hasTimeout && !table.provisionalLogons.isProvisional(sessionId) : hasTimeout)) {
+            movingSessions.finishMove(sessionId);
+        }
+        boolean mayStartMove = isVersion4 ? !movingSessions.isMoving(sessionId) : isClosing;
+        if (mayStartMove && hasTimeout && table.version.isAtLeast(ClusterVersion.V3)) {
+            movingSessions.startMove(sessionId, timeoutS);
         }
     }
 

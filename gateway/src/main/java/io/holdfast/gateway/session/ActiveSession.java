@@ -178,6 +178,17 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         scheduler.scheduleWork(this);
     }
 
+    /** Records the reconnect timeout. Returns false while the Logon reply is held, because any record completes a reset. */
+    boolean tryAnnounceMove(SessionMove move) {
+        if (logonGate.isClosed()) {
+            return false;
+        }
+        if (isConnected() && protocol.canSendMessage()) {
+            outbound.appendMoveRecord(move.reconnectTimeoutS());
+        }
+        return true;
+    }
+
     void logOutForMove(SessionMove move) {
         if (isConnected() && protocol.logOutForMove(move.logoutText(), move.maxLogoutWaitNs())) {
             reconnectTimeoutS = move.reconnectTimeoutS();
@@ -219,6 +230,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             disconnect(DisconnectReason.TAKEN_OVER, false);
         }
         return hasInput && isConnected();
+    }
+
+    public void requestOrderReload() {
+        orders.requestReload();
     }
 
     public void onLocalMessageCommitted() {
@@ -290,7 +305,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (logonGate.isClosed()
                 && (!protocol.canSendMessage()
-                        || logonGate.isReplyDue(orders, outbound.getReportIndex(), output.isBacklogged()))
+                        || logonGate.isReplyDue(
+                                orders,
+                                outbound.getReportIndex(),
+                                output.isBacklogged(),
+                                entry.wasLastLogonUnanswered()))
                 && logonResolver.announceReply()) {
             logonGate.open();
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
@@ -576,6 +595,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     private void startSettling() {
         state = State.SETTLING;
+        entry.setLastLogonUnanswered(logonGate.isClosed());
         logonResolver.resolveOwnLogon(LogonResolution.ABANDONED);
         logonGate.open();
         output.pauseReports();

@@ -7,7 +7,7 @@ import io.holdfast.gateway.buffer.ByteBudget;
  * missed. A gateway that is cut off from the matchers afterwards has no other source for a pending notice.
  */
 final class LogonReplyGate {
-    /** A broker that gives up on its Logon starts the load again. Any further orders are loaded after the reply. */
+    /** Bounds the wait for reports, and for orders if the last Logon got no reply: each Logon starts the load again. */
     private static final long MAX_DELAY_NS = 2_500_000_000L;
 
     private static final long LEADERLESS_TIMEOUT_NS = 2_000_000_000L;
@@ -48,10 +48,10 @@ final class LogonReplyGate {
     }
 
     /** With {@code isOutputFull}, the reports after {@code sentReportIndex} cannot be queued behind the reply. */
-    boolean isReplyDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull) {
+    boolean isReplyDue(ReportedOrders orders, long sentReportIndex, boolean isOutputFull, boolean isRetry) {
         return orders.hasAllOpenOrders(sentReportIndex)
                 || (orders.isComplete() && isOutputFull)
-                || clock.getNowNs() - logonNs >= MAX_DELAY_NS;
+                || ((orders.isComplete() || isRetry) && clock.getNowNs() - logonNs >= MAX_DELAY_NS);
     }
 
     void open() {

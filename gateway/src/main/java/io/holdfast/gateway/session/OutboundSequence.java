@@ -183,6 +183,11 @@ final class OutboundSequence {
         }
     }
 
+    void appendMoveRecord(int reconnectTimeoutS) {
+        beginRecord().reconnectTimeoutS(reconnectTimeoutS);
+        recordWriter.appendRecord();
+    }
+
     void appendOrderRateState(long emptyTimeNs) {
         recordWriter.appendOrderRateState(sessionId, emptyTimeNs);
     }

@@ -124,6 +124,10 @@ final class ReportedOrders implements Fetch {
         needsReload |= isClOrdIdInUse;
     }
 
+    void requestReload() {
+        needsReload = true;
+    }
+
     /** Adds the ClOrdIDs that the cache lacks. Requires a leader, and cluster version 4. */
     void reloadIfNeeded() {
         if (needsReload

@@ -18,6 +18,7 @@ public final class SessionEntry {
     private @Nullable ActiveSession active;
     private int lastOwnedEpoch;
     private long disabledVersion;
+    private boolean wasLastLogonUnanswered;
 
     SessionEntry(int sessionId, SessionDefinition definition, FirmEntry firm, VenueLimits limits) {
         this.sessionId = sessionId;
@@ -37,6 +38,14 @@ public final class SessionEntry {
 
     public SessionAdmission getAdmission() {
         return admission;
+    }
+
+    boolean wasLastLogonUnanswered() {
+        return wasLastLogonUnanswered;
+    }
+
+    void setLastLogonUnanswered(boolean isUnanswered) {
+        wasLastLogonUnanswered = isUnanswered;
     }
 
     public SessionIdentity createIdentity() {

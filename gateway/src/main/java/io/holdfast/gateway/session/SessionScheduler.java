@@ -34,7 +34,7 @@ public final class SessionScheduler {
     private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
     private final PriorityQueue<ActiveSession> releaseQueue =
             new PriorityQueue<>((first, second) -> Long.compare(first.awaitedPosition, second.awaitedPosition));
-    private final SessionMover mover = new SessionMover();
+    private final SessionMover mover;
 
     /** For each finished session, a position of the record stream at or after its closing record, until that is committed. */
     private final LongArrayQueue closingPositions = new LongArrayQueue();
@@ -55,6 +55,7 @@ public final class SessionScheduler {
         this.factory = factory;
         this.client = client;
         this.records = records;
+        mover = new SessionMover(records);
         this.clock = clock;
         this.restarter = restarter;
     }
@@ -119,7 +120,7 @@ public final class SessionScheduler {
 
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
-        mover.logOutNextIfDue(nowNs);
+        mover.logOutNextIfDue(client.getLeaderLink() != null, nowNs);
         runTimers(nowNs);
         while (!closingPositions.isEmpty() && closingPositions.peekLong() <= records.getCommittedPosition()) {
             closingPositions.pollLong();

@@ -9,6 +9,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmSpreadEncoder;
+import io.holdfast.protocol.sbe.LateRefusalAppliedEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -126,6 +127,17 @@ public final class GatewayOutput implements Agent {
     /** Counts a request whose answer is no stored report. */
     public void onLocalMessage(int sessionId) {
         fairRate.countRequest(sessionId);
+    }
+
+    /** Every replica tells the gateway, whose last reload therefore finds the ClOrdID on any of them. */
+    public void onLateRefusal(int sessionId) {
+        GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
+        if (owner != null && replica.isServing() && engine.getActiveVersion() >= ClusterVersion.V4) {
+            LateRefusalAppliedEncoder message = new LateRefusalAppliedEncoder()
+                    .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                    .sessionId(sessionId);
+            owner.link.offer(message.buffer(), 0, message.limit());
+        }
     }
 
     public void prefetchSubscriptions(int[] sessionIds, int sessionCount) {

@@ -1,0 +1,17 @@
+# Cancel-on-disconnect fired at once after the Logout of an unfinished drain
+
+**Found by** a model that tested the FIX clients' side.
+
+**Symptom.** A gateway that had just lost the matchers sent a drain's Logout. The Logon at the backup found the day
+order cancelled.
+
+**Cause.** The Logout was released from the journal, so the matchers lacked its reconnect timeout.
+
+**Fix.** A record with the timeout is committed before the Logout is sent. If the connection ends without that Logout, its closing
+record withdraws the timeout.
+
+**Tests.** `DrainCrashScenarioTest.keepsOrdersUntilTheLogonIfTheDrainStartedWithoutAMajority`, and in `GatewayLossScenarioTest`
+`firesAtOnceIfTheBrokerLeavesBeforeTheLogoutOfADrain` and `finishesADrainOnlyOnceItsReconnectTimeoutsAreCommitted`.
+
+**Cost.** A drain or move logs nobody out while its gateway has no leader. If the gateway dies between the commit and the Logout,
+cancel-on-disconnect waits for the timeout too. From cluster version 4.
