@@ -15,5 +15,12 @@ in which 0fc5799f has already joined the two days stays as it is.
 
 **Cost:** None.
 
-**Still open:** the joined file. Neither it nor the state holds the time or the position of the close within it.
+**The joined file** shows its inner close if that expired an order: the file has the order's acknowledgement, its 150=C, and then
+further reports or a much later seal. If that close is of an earlier date in the `time_zone` of `--config`, or without that file in
+any zone, `export` and `audit --date` print all rows, name its time and exit with 1 (`JoinedDayCheckTest`). They omit no row, because
+no other date has them.
+
+**Still open:** a joined file whose inner close expired no order. That close stored no record, and the next one overwrote its time and
+position in the state. It used up one OrderID, as other cancel barriers do. Its rows' times do not decide either, because a day with
+no close also spans dates. So a history with that close and one without it can give the same file.
 `archivesDayThatVersionOneClosedAfterActivationByEarlierRelease` is expected to fail.

@@ -287,7 +287,7 @@
     <field name="outagePhase" id="20" type="int32" sinceVersion="4"
            description="Rises within an epoch. While it is odd, the owner sends no report beyond reportIndex"/>
     <data name="body" id="8" type="Payload"
-           description="Empty for a session message, else a PendingNotice or BusinessReject"/>
+           description="Empty for a session message, else a PendingNotice or BusinessReject. With closesSession, empty or an OutputSummary"/>
   </sbe:message>
 
   <!-- The gateway has fsynced this mark. A later RegisterClient with a lower one has an old disk. -->
@@ -1166,6 +1166,43 @@
     <data name="senderCompId" id="6" type="Text"/>
     <data name="targetCompId" id="7" type="Text"/>
     <data name="firm" id="8" type="Text"/>
+  </sbe:message>
+
+  <!-- The body of a closing SequenceRecord: which of the session's numbers the connection has written. -->
+  <sbe:message name="OutputSummary" id="230" sinceVersion="4">
+    <field name="firstResentSeqNum" id="1" type="int64"/>
+    <field name="endResentSeqNum" id="2" type="int64"
+           description="No stored message below firstResentSeqNum, or from this number on, was resent"/>
+    <field name="firstUnwrittenSeqNum" id="3" type="int64"
+           description="No message from this number on was written completely"/>
+  </sbe:message>
+
+  <!-- In the report store: the owner of sessionEpoch had numbered these reports, or this local message, when the epoch ended. -->
+  <sbe:message name="LateRun" id="231" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="nextRunIndex" id="3" type="int32"
+           description="The session's first run after the epoch"/>
+    <field name="firstSeqNum" id="4" type="int64"/>
+    <field name="firstReportIndex" id="5" type="int64"
+           description="For a local message, the report after it"/>
+    <field name="reportCount" id="6" type="int64"/>
+    <field name="possResend" id="7" type="Flag"/>
+    <field name="pendingStatus" id="8" type="char"/>
+    <data name="body" id="9" type="Payload"
+           description="With reportCount 0, a PendingNotice or BusinessReject"/>
+  </sbe:message>
+
+  <!-- In the report store: no message was written under the numbers from firstSeqNum and below endSeqNum. -->
+  <sbe:message name="UnsentRange" id="232" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="firstSeqNum" id="2" type="int64"/>
+    <field name="endSeqNum" id="3" type="int64"/>
+    <field name="firstRunIndex" id="4" type="int32"/>
+    <field name="endRunIndex" id="5" type="int32"
+           description="The numbers are those of the runs from firstRunIndex and below this one"/>
+    <field name="lateEpoch" id="6" type="int32"
+           description="Not 0: they are those of this epoch's LateRuns instead"/>
   </sbe:message>
 
   <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report.

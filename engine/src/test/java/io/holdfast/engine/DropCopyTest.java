@@ -138,6 +138,29 @@ class DropCopyTest {
     }
 
     @Test
+    void resendsItsOwnReportsFromBetweenTwoRetirements() {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession session = fixture.addSession("F");
+        trader.logOn(PRIMARY);
+        for (int reportCount = 3; reportCount <= 9; reportCount += 3) {
+            session.logOn(PRIMARY);
+            session.sendOrders(1);
+            trader.sendOrders(1, TestSession.SELL, 1);
+            assertThat(fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE))).isEqualTo(CommandOutcome.OK);
+            trader.sendOrders(1, TestSession.SELL, 2);
+            session.close(reportCount, reportCount);
+            assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "F", _ -> {})))
+                    .isEqualTo(CommandOutcome.OK);
+        }
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        session.logOn(PRIMARY);
+
+        assertThat(session.resendAll()).containsExactly("2=1", "3=2", "6=4", "7=5", "10=7", "11=8");
+    }
+
+    @Test
     void discardsNoUndeliveredReportOfItsOwnOrders() {
         EngineFixture fixture = new EngineFixture(1);
         TestSession trader = fixture.addSession("F");

@@ -1,6 +1,7 @@
 package io.holdfast.cli.operator;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.List;
@@ -61,6 +62,15 @@ public final class AuditSource {
         return matcher.maxVersion() < ClusterVersion.V3
                 ? Stream.empty()
                 : streamItems(Requests::createListFailoverDelays);
+    }
+
+    /** Returns the session's LateRuns and UnsentRanges. */
+    public Stream<DirectBuffer> listAmendments(int sessionId) {
+        return matcher.maxVersion() < ClusterVersion.V4
+                ? Stream.empty()
+                : streamItems(cursor -> Requests.createListNumberedMessages(
+                                sessionId, Math.max(cursor, TrailAmendments.FIRST_CURSOR)))
+                        .map(item -> StoredMessage.decodeResendItem(item).body());
     }
 
     public SessionHistory openHistory(int sessionId) {

@@ -2,9 +2,14 @@ package io.holdfast.cli.records;
 
 import io.holdfast.cli.operator.ClientOptions;
 import io.holdfast.cli.operator.OperatorClient;
+import io.holdfast.config.ConfigException;
+import io.holdfast.config.TradingDay;
 import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -35,6 +40,21 @@ final class ArchiveOptions {
 
     void useClient(Consumer<OperatorClient> action) {
         clientOptions.runWithClient((_, client) -> action.accept(client));
+    }
+
+    /** Returns the time zone of the venue's dates, or nothing if {@code --config} cannot be read. */
+    Optional<ZoneId> findTimeZone() {
+        try {
+            TradingDay tradingDay = clientOptions
+                    .getConfigOption()
+                    .readFile()
+                    .config()
+                    .matcherSettings()
+                    .tradingDay();
+            return Optional.of(tradingDay == null ? ZoneOffset.UTC : tradingDay.timeZone());
+        } catch (ConfigException _) {
+            return Optional.empty();
+        }
     }
 
     private DayCatalog fetchCatalog() {

@@ -6,11 +6,13 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LateRunDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PurgedReportDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.UnsentRangeDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ final class ArchivedHistory {
     private final FailoverIndex failovers;
     private final String senderCompId;
     private final List<TrailMerger.Numbering> numberings = new ArrayList<>();
+    private final TrailAmender amender = new TrailAmender();
 
     /** The index of the session's last report before the date, or -1 if the date numbers none of its reports. */
     private final long baseReportIndex;
@@ -41,11 +44,21 @@ final class ArchivedHistory {
         this.sessions = sessions;
         this.senderCompId = senderCompId;
         Pass pass = new Pass(this::addNumbering, (_, _) -> {});
-        isComplete = reader.readItems(pass);
+        isComplete = reader.readItems((message, isOfDay) -> {
+            int templateId = Messages.getTemplateId(message, 0);
+            if (templateId == LateRunDecoder.TEMPLATE_ID || templateId == UnsentRangeDecoder.TEMPLATE_ID) {
+                amender.addAmendment(message, sessions.findSessionId(senderCompId), isOfDay);
+            }
+            pass.onItem(message, isOfDay);
+        });
         baseReportIndex = pass.foundBaseIndex;
     }
 
     void readMessages(Consumer<StoredMessage> consumer) {
+        amender.readMessages(this::readUnamendedMessages, consumer);
+    }
+
+    private void readUnamendedMessages(Consumer<StoredMessage> consumer) {
         TrailMerger merger = new TrailMerger(numberings, consumer);
         reader.readItems(new Pass(_ -> {}, (report, reportCount) -> {
             if (baseReportIndex < 0) {
@@ -72,7 +85,7 @@ final class ArchivedHistory {
     }
 
     /** A kept message would otherwise keep its whole block in memory. */
-    private static DirectBuffer copyMessage(DirectBuffer message) {
+    static DirectBuffer copyMessage(DirectBuffer message) {
         byte[] bytes = new byte[message.capacity()];
         message.getBytes(0, bytes);
         return new UnsafeBuffer(bytes);

@@ -73,7 +73,11 @@ public final class AuditCommand implements Runnable {
                             session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
         }
         source.listFailoverDelays().forEach(failovers::addDelay);
-        printMessages(source.openHistory(getSessionId())::readMessages);
+        int sessionId = getSessionId();
+        TrailAmender amender = new TrailAmender();
+        source.listAmendments(sessionId)
+                .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
+        printMessages(consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer));
     }
 
     private void printArchivedDate(Archive archive, LocalDate archivedDate) {
@@ -81,11 +85,13 @@ public final class AuditCommand implements Runnable {
         if (days.isEmpty()) {
             throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
         }
-        List<ArchivedHistory> histories = DateReader.createReaders(archive, days, sessions).stream()
+        List<DateReader> readers = DateReader.createReaders(archive, days, sessions);
+        List<ArchivedHistory> histories = readers.stream()
                 .map(reader -> new ArchivedHistory(reader, sessions, failovers, senderCompId))
                 .toList();
         printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
+        readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         archive.requireWholeDate(archivedDate);
         pendingStatuses.requireKnownStatuses();
     }

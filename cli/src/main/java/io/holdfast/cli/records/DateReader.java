@@ -5,10 +5,13 @@ import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableLong;
@@ -23,12 +26,14 @@ final class DateReader {
     private final Archive archive;
     private final List<ArchiveFile> files;
     private final SessionIdentities sessions;
+    private final JoinedDayCheck joinedDayCheck;
     private final Map<ArchiveFile, Long> firstSharedExecIds = new HashMap<>();
 
     private DateReader(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
         this.archive = archive;
         this.files = files;
         this.sessions = sessions;
+        joinedDayCheck = new JoinedDayCheck(files.getFirst());
     }
 
     /** Returns one reader for each run of consecutive days in {@code files}. A date has several after a clock has stepped back. */
@@ -50,7 +55,7 @@ final class DateReader {
         boolean isComplete = true;
         for (int index = 0; index < files.size(); index++) {
             ItemDecoder.ItemHandler dateHandler = index == 0
-                    ? handler
+                    ? joinedDayCheck.wrapHandler(handler)
                     : (message, isOfDay) -> handler.onItem(message, isOfDay || SealedDay.isExpiry(message, 0));
             isComplete &= archive.readDay(
                     files.get(index),
@@ -58,6 +63,11 @@ final class DateReader {
                     index == files.size() - 1 ? dateHandler : omitSharedItems(files.get(index + 1), dateHandler));
         }
         return isComplete;
+    }
+
+    /** Fails a command, after {@link #readItems}, if the first file has shown a close of an earlier date. */
+    void requireSingleDate(Supplier<Optional<ZoneId>> timeZone) {
+        joinedDayCheck.requireSingleDate(timeZone);
     }
 
     private ItemDecoder.ItemHandler omitSharedItems(ArchiveFile nextFile, ItemDecoder.ItemHandler handler) {

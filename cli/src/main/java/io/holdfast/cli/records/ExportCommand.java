@@ -61,7 +61,8 @@ public final class ExportCommand implements Runnable {
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         ReportDecoder report = new ReportDecoder();
         boolean isComplete = true;
-        for (DateReader reader : DateReader.createReaders(archive, files, sessions)) {
+        List<DateReader> readers = DateReader.createReaders(archive, files, sessions);
+        for (DateReader reader : readers) {
             isComplete &= reader.readItems((message, isOfDay) -> {
                 if (isOfDay
                         && Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
@@ -70,6 +71,7 @@ public final class ExportCommand implements Runnable {
                 }
             });
         }
+        readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         return isComplete;
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.engine.session;
 
+import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.ClusterVersion;
@@ -15,13 +16,18 @@ public final class DropCopyScopes {
     /** The session's last report index when it became a drop copy. */
     private static final int LAST_OWN_INDEX = 0;
 
-    // No resend has the reports after the first of these indexes, through the second. The audit trail keeps those that
-    // were sent.
-    private static final int DISCARDED_START_INDEX = 1;
-    private static final int DISCARDED_END_INDEX = 2;
-    private static final int COLUMN_COUNT = 3;
+    private static final int COLUMN_COUNT = 1;
+
+    // No resend has the reports after a range's first index, through its second. The audit trail keeps those that were
+    // sent.
+    private static final int DISCARDED_START_INDEX = 0;
+    private static final int DISCARDED_END_INDEX = 1;
+    private static final int RANGE_SIZE = 2;
 
     private final LongTable rows;
+
+    /** One range for each retirement of a session, in rising order. */
+    private final LongListPool discardedRanges;
 
     private final SessionDirectory directory;
     private final SessionTable table;
@@ -29,6 +35,7 @@ public final class DropCopyScopes {
 
     public DropCopyScopes(StateMemory memory, SessionDirectory directory, SessionTable table, ReportStreams streams) {
         this.rows = new LongTable(memory, "drop-copies.own-reports", COLUMN_COUNT);
+        this.discardedRanges = new LongListPool(memory, "drop-copies.discarded");
         this.directory = directory;
         this.table = table;
         this.streams = streams;
@@ -62,10 +69,8 @@ public final class DropCopyScopes {
                 table.rows.setValue(sessionId, SessionColumns.NEXT_SEQ_NUM, table.getNextOutboundSeqNum(sessionId));
             }
             table.waiveReports(sessionId, lastReportIndex);
-            if (rows.getValue(sessionId, DISCARDED_END_INDEX) < streams.getFirstReportIndex(sessionId)) {
-                rows.setValue(sessionId, DISCARDED_START_INDEX, rows.getValue(sessionId, LAST_OWN_INDEX));
-            }
-            rows.setValue(sessionId, DISCARDED_END_INDEX, lastReportIndex);
+            discardedRanges.appendElement(sessionId, rows.getValue(sessionId, LAST_OWN_INDEX));
+            discardedRanges.appendElement(sessionId, lastReportIndex);
         } else if (definition.dropCopy() == Flag.TRUE && !directory.isDropCopy(sessionId) && isActive()) {
             rows.setValue(sessionId, LAST_OWN_INDEX, lastReportIndex);
         }
@@ -73,8 +78,12 @@ public final class DropCopyScopes {
 
     /** {@code reportIndex} is 0 for a local message. */
     public boolean isDiscarded(int sessionId, long reportIndex) {
-        return reportIndex <= rows.getValue(sessionId, DISCARDED_END_INDEX)
-                && reportIndex > rows.getValue(sessionId, DISCARDED_START_INDEX);
+        for (long index = discardedRanges.getEndIndex(sessionId) - RANGE_SIZE; index >= 0; index -= RANGE_SIZE) {
+            if (reportIndex > discardedRanges.getElement(sessionId, index + DISCARDED_START_INDEX)) {
+                return reportIndex <= discardedRanges.getElement(sessionId, index + DISCARDED_END_INDEX);
+            }
+        }
+        return false;
     }
 
     private boolean hasCopies(int sessionId) {

@@ -54,6 +54,10 @@ public final class StateLayout {
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.lost-clients sessions.outage-phases sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates
+                drop-copies.discarded.free-nodes drop-copies.discarded.lists drop-copies.discarded.nodes
+                trail.amendments.free-nodes trail.amendments.lists trail.amendments.nodes
+                trail.fenced-epochs.free-nodes trail.fenced-epochs.lists trail.fenced-epochs.nodes
+                trail.unsent-numbers.free-nodes trail.unsent-numbers.lists trail.unsent-numbers.nodes
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
                 matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow

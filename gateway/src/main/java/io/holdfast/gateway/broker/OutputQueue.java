@@ -139,6 +139,17 @@ public final class OutputQueue {
         return lastMessageLength > 0 && target.parse(lastMessage, 0, lastMessageLength);
     }
 
+    /** Returns how many of the last new messages the socket has certainly not taken completely. */
+    public int countUnwrittenMessages() {
+        // A failed write may have taken any part of its bytes, and TLS takes one byte more than it reports.
+        long position = failed ? writeLimit : Math.min(messages.getHead() + 1, writeLimit);
+        int messageCount = position < messages.getTail() ? 1 : 0;
+        while (++position < messages.getTail() - 1) {
+            messageCount += isMessageStart(messages.getBuffer(), messages.getOffset(position)) ? 1 : 0;
+        }
+        return messageCount;
+    }
+
     public void onWritable(long nowNs) {
         setBlocked(false, nowNs);
     }
@@ -174,14 +185,15 @@ public final class OutputQueue {
     }
 
     /** No value from the venue contains SOH, so BeginString(8) marks the start of a message. */
+    private static boolean isMessageStart(DirectBuffer buffer, int offset) {
+        return buffer.getByte(offset) == '8' && buffer.getByte(offset + 1) == '=' && buffer.getByte(offset - 1) == SOH;
+    }
+
     private void copyLastMessage() {
         DirectBuffer buffer = messages.getBuffer();
         int end = messages.getOffset(writeLimit);
         int start = end - 2;
-        while (start > messages.getHeadOffset()
-                && !(buffer.getByte(start) == '8'
-                        && buffer.getByte(start + 1) == '='
-                        && buffer.getByte(start - 1) == SOH)) {
+        while (start > messages.getHeadOffset() && !isMessageStart(buffer, start)) {
             start--;
         }
         lastMessageLength = end - start;

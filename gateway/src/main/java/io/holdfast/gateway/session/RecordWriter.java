@@ -7,6 +7,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRateStateEncoder;
+import io.holdfast.protocol.sbe.OutputSummaryEncoder;
 import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import org.agrona.DirectBuffer;
@@ -64,6 +65,17 @@ public final class RecordWriter {
     long appendRecord(DirectBuffer body, int bodyLength) {
         encoder.putBody(body, 0, bodyLength);
         return records.append(buffer, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+    }
+
+    /** Appends a closing record with an OutputSummary as its body, which the cluster versions before 4 ignore. */
+    void appendRecordWithSummary(long firstResentSeqNum, long endResentSeqNum, long firstUnwrittenSeqNum) {
+        UnsafeBuffer body = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + OutputSummaryEncoder.BLOCK_LENGTH]);
+        new OutputSummaryEncoder()
+                .wrapAndApplyHeader(body, 0, headerEncoder)
+                .firstResentSeqNum(firstResentSeqNum)
+                .endResentSeqNum(endResentSeqNum)
+                .firstUnwrittenSeqNum(firstUnwrittenSeqNum);
+        appendRecord(body, body.capacity());
     }
 
     void appendOrderRateState(int sessionId, long emptyTimeNs) {

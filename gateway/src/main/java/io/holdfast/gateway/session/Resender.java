@@ -46,6 +46,10 @@ final class Resender implements Fetch {
     private boolean fetching;
     private boolean isCancelled;
 
+    // The bounds of the stored messages that were queued for the socket.
+    private long firstResentSeqNum = Long.MAX_VALUE;
+    private long endResentSeqNum;
+
     /** One request. It starts when the output before it is written and its watermark is released. */
     private static final class Range {
         private long beginSeqNum;
@@ -87,6 +91,14 @@ final class Resender implements Fetch {
 
     boolean isFull() {
         return ranges.size() >= MAX_QUEUED_RANGES;
+    }
+
+    long getFirstResentSeqNum() {
+        return firstResentSeqNum;
+    }
+
+    long getEndResentSeqNum() {
+        return endResentSeqNum;
     }
 
     void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition, long nowNs) {
@@ -217,6 +229,8 @@ final class Resender implements Fetch {
         if (!encoder.isOwnerKnown(buffer, messageOffset)) {
             return false;
         }
+        firstResentSeqNum = Math.min(firstResentSeqNum, range.nextSeqNum);
+        endResentSeqNum = Math.max(endResentSeqNum, range.nextSeqNum + 1);
         ByteQueue queue = output.getResentMessages();
         encoder.writeStoredMessage(
                 queue,

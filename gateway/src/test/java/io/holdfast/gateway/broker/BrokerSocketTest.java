@@ -41,6 +41,26 @@ class BrokerSocketTest {
     }
 
     @Test
+    void countsOnlyMessagesThatTheSocketCannotHaveTaken() {
+        OutputQueue output = new OutputQueue(peer.socket, 0);
+        for (int seqNum = 1; seqNum <= 3; seqNum++) {
+            output.holdUntil(seqNum);
+            int offset = output.getMessages().reserve(MESSAGE_LENGTH);
+            output.getMessages().getBuffer().putBytes(offset, encodeMessage(seqNum));
+            output.getMessages().commit(MESSAGE_LENGTH);
+        }
+        assertThat(output.countUnwrittenMessages()).isEqualTo(3);
+
+        for (int byteCount = 1; byteCount <= 3 * MESSAGE_LENGTH; byteCount++) {
+            peer.writableByteCount = 1;
+            output.allowRetry(0);
+            output.flush(Math.ceilDiv(byteCount, MESSAGE_LENGTH), Long.MAX_VALUE, 0);
+            // TLS may have taken one more byte.
+            assertThat(output.countUnwrittenMessages()).isEqualTo(3 - (byteCount + 1) / MESSAGE_LENGTH);
+        }
+    }
+
+    @Test
     void datesABurstByItsReadAlthoughItIsParsedInLaterIterations() {
         peer.sendMessages(4000);
         runIteration(peer);

@@ -1,0 +1,167 @@
+package io.holdfast.cli.records;
+
+import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LateRunDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.UnsentRangeDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Inserts the LateRuns into one session's trail, and removes the numbers that were never written to a socket. */
+final class TrailAmender {
+    private final List<LateRunDecoder> lateRuns = new ArrayList<>();
+    private final List<UnsentRangeDecoder> unsentRanges = new ArrayList<>();
+
+    /**
+     * Keeps the LateRun or UnsentRange {@code message} if it is for {@code sessionId}.
+     *
+     * @param isOfDay false if its local message belongs to another date
+     */
+    void addAmendment(DirectBuffer message, int sessionId, boolean isOfDay) {
+        DirectBuffer copy = ArchivedHistory.copyMessage(message);
+        if (Messages.getTemplateId(copy, 0) == LateRunDecoder.TEMPLATE_ID) {
+            LateRunDecoder run = new LateRunDecoder().wrapAndApplyHeader(copy, 0, new MessageHeaderDecoder());
+            if (run.sessionId() == sessionId && (isOfDay || run.reportCount() > 0)) {
+                lateRuns.add(run);
+            }
+        } else {
+            UnsentRangeDecoder range = new UnsentRangeDecoder().wrapAndApplyHeader(copy, 0, new MessageHeaderDecoder());
+            if (range.sessionId() == sessionId) {
+                unsentRanges.add(range);
+            }
+        }
+    }
+
+    /** Passes the amended {@code history} to {@code consumer}. It reads {@code history} twice if a LateRun has reports. */
+    void readMessages(Consumer<Consumer<StoredMessage>> history, Consumer<StoredMessage> consumer) {
+        // Gateways return in any order.
+        lateRuns.sort(Comparator.comparingInt(LateRunDecoder::sessionEpoch));
+        Pass pass = new Pass(readLateReports(history), consumer);
+        history.accept(pass::addMessage);
+        pass.finishTrail();
+    }
+
+    private Map<Long, DirectBuffer> readLateReports(Consumer<Consumer<StoredMessage>> history) {
+        Set<Long> reportIndexes = lateRuns.stream()
+                .flatMap(run -> streamReportIndexes(run).boxed())
+                .collect(Collectors.toSet());
+        Map<Long, DirectBuffer> reportsByIndex = new HashMap<>();
+        if (!reportIndexes.isEmpty()) {
+            history.accept(message -> {
+                if (reportIndexes.contains(message.reportIndex())) {
+                    reportsByIndex.put(message.reportIndex(), ArchivedHistory.copyMessage(message.body()));
+                }
+            });
+        }
+        return reportsByIndex;
+    }
+
+    private static LongStream streamReportIndexes(LateRunDecoder run) {
+        return LongStream.range(run.firstReportIndex(), run.firstReportIndex() + run.reportCount());
+    }
+
+    /** {@code lateEpoch} is 0 unless {@code message} is of a LateRun. */
+    private boolean isUnsent(StoredMessage message, int lateEpoch) {
+        for (UnsentRangeDecoder range : unsentRanges) {
+            if (range.lateEpoch() == lateEpoch
+                    && message.seqNum() >= range.firstSeqNum()
+                    && message.seqNum() < range.endSeqNum()
+                    && (lateEpoch != 0
+                            || (message.runIndex() >= range.firstRunIndex()
+                                    && message.runIndex() < range.endRunIndex()))) {
+                return true;
+            }
+        }
+        // A matcher lists a number as 0 if it is unsent so far.
+        return message.seqNum() == 0 && message.runIndex() >= 0;
+    }
+
+    private final class Pass {
+        private final Queue<LateRunDecoder> remainingRuns = new ArrayDeque<>(lateRuns);
+        private final Map<Long, DirectBuffer> lateReportsByIndex;
+        private final Consumer<StoredMessage> consumer;
+
+        /** The reports that have had only unsent numbers so far. */
+        private final TreeMap<Long, DirectBuffer> unsentReportsByIndex = new TreeMap<>();
+
+        private long lastNumberedIndex;
+
+        Pass(Map<Long, DirectBuffer> lateReportsByIndex, Consumer<StoredMessage> consumer) {
+            this.lateReportsByIndex = lateReportsByIndex;
+            this.consumer = consumer;
+        }
+
+        void addMessage(StoredMessage message) {
+            boolean isUnnumbered = message.seqNum() == 0 && message.runIndex() < 0;
+            while (!remainingRuns.isEmpty()
+                    && (isUnnumbered
+                            ? remainingRuns.element().firstReportIndex() <= message.reportIndex()
+                            : remainingRuns.element().nextRunIndex() <= message.runIndex())) {
+                passLateRun(remainingRuns.remove());
+            }
+            if (!isUnnumbered) {
+                passIfSent(message, /* lateEpoch= */ 0);
+            } else if (!lateReportsByIndex.containsKey(message.reportIndex())) {
+                passUnsentReports(message.reportIndex());
+                consumer.accept(message);
+            }
+        }
+
+        void finishTrail() {
+            remainingRuns.forEach(this::passLateRun);
+            passUnsentReports(Long.MAX_VALUE);
+        }
+
+        private void passUnsentReports(long endIndex) {
+            Map<Long, DirectBuffer> reportsByIndex = unsentReportsByIndex.headMap(endIndex);
+            reportsByIndex.forEach((index, report) -> consumer.accept(new StoredMessage(0, index, false, report)));
+            reportsByIndex.clear();
+        }
+
+        private void passLateRun(LateRunDecoder run) {
+            if (run.reportCount() == 0) {
+                DirectBuffer body = new UnsafeBuffer();
+                run.sbeRewind().wrapBody(body);
+                passIfSent(
+                        new StoredMessage(run.firstSeqNum(), 0, false, run.nextRunIndex(), body), run.sessionEpoch());
+            }
+            streamReportIndexes(run).forEach(index -> {
+                DirectBuffer report = lateReportsByIndex.get(index);
+                // Null for a report that is reclaimed or of another date.
+                if (report != null) {
+                    StoredMessage message = new StoredMessage(
+                            run.firstSeqNum() + index - run.firstReportIndex(),
+                            index,
+                            run.possResend() == Flag.TRUE,
+                            run.nextRunIndex(),
+                            report);
+                    passIfSent(message.withPendingStatus(run.pendingStatus()), run.sessionEpoch());
+                }
+            });
+        }
+
+        private void passIfSent(StoredMessage message, int lateEpoch) {
+            if (!isUnsent(message, lateEpoch)) {
+                unsentReportsByIndex.remove(message.reportIndex());
+                consumer.accept(message);
+            } else if (message.reportIndex() > lastNumberedIndex) {
+                unsentReportsByIndex.put(message.reportIndex(), ArchivedHistory.copyMessage(message.body()));
+            }
+            lastNumberedIndex = Math.max(lastNumberedIndex, message.reportIndex());
+        }
+    }
+}

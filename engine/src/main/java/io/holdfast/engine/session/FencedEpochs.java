@@ -1,0 +1,154 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The frontiers of the epochs that ended while their owners may have had uncommitted records. Such a record can no longer change
+ * the session's numbering. It continues its epoch's frontier instead, and becomes LateRuns of the audit trail.
+ */
+public final class FencedEpochs {
+    private static final int EPOCH = 0;
+    private static final int OWNER_CLIENT_ID = 1;
+    private static final int NEXT_SEQ_NUM = 2;
+    private static final int NUMBERED_REPORT_INDEX = 3;
+    private static final int POSS_RESEND_REPORT_INDEX = 4;
+    private static final int END_RUN = 5;
+    private static final int ENTRY_SIZE = 6;
+
+    /** Of one session. */
+    private static final int MAX_ENTRY_COUNT = 256;
+
+    private static final byte NO_PENDING_STATUS = 0;
+    private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
+
+    private final LongListPool entries;
+    private final ReportStreams streams;
+    private final TrailAmendments amendments;
+
+    public FencedEpochs(StateMemory memory, ReportStreams streams, TrailAmendments amendments) {
+        this.entries = new LongListPool(memory, "trail.fenced-epochs");
+        this.streams = streams;
+        this.amendments = amendments;
+    }
+
+    /** Saves the frontier of the session's current epoch, whose runs end before {@code endRun}. */
+    void addEpoch(int sessionId, SessionTable table, long endRun) {
+        entries.appendElement(sessionId, table.getEpoch(sessionId));
+        entries.appendElement(sessionId, table.getOwnerClientId(sessionId));
+        entries.appendElement(sessionId, table.getNextSeqNum(sessionId));
+        entries.appendElement(sessionId, table.getNumberedReportIndex(sessionId));
+        entries.appendElement(sessionId, table.rows.getValue(sessionId, SessionColumns.POSS_RESEND_REPORT_INDEX));
+        long endIndex = entries.appendElement(sessionId, endRun);
+        entries.trimList(sessionId, endIndex - MAX_ENTRY_COUNT * ENTRY_SIZE);
+    }
+
+    void discardEpochs(int sessionId) {
+        entries.trimList(sessionId, entries.getEndIndex(sessionId));
+    }
+
+    /** Changes nothing unless {@code record} continues a fenced epoch of {@code clientId}. */
+    void applyRecord(int clientId, SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
+        for (long index = entries.getEndIndex(sessionId) - ENTRY_SIZE;
+                index >= entries.getStartIndex(sessionId);
+                index -= ENTRY_SIZE) {
+            Frontier frontier = new Frontier(sessionId, index);
+            if (frontier.getField(EPOCH) == record.sessionEpoch() && frontier.getField(OWNER_CLIENT_ID) == clientId) {
+                frontier.applyRecord(record);
+                return;
+            }
+        }
+    }
+
+    /** One entry of a session's list. */
+    private final class Frontier {
+        private final int sessionId;
+        private final long entryIndex;
+
+        Frontier(int sessionId, long entryIndex) {
+            this.sessionId = sessionId;
+            this.entryIndex = entryIndex;
+        }
+
+        void applyRecord(SequenceRecordDecoder record) {
+            long reportIndex = record.reportIndex();
+            long expectedSeqNum = getField(NEXT_SEQ_NUM) + Math.max(0, reportIndex - getField(NUMBERED_REPORT_INDEX));
+            // This also drops the repeats of a journal replay.
+            if (reportIndex < 0
+                    || reportIndex > streams.getLastReportIndex(sessionId)
+                    || (record.seqNum() != 0 && record.seqNum() != expectedSeqNum)) {
+                return;
+            }
+            if (record.pendingStatus() != NO_PENDING_STATUS) {
+                numberReports(reportIndex - 1, NO_PENDING_STATUS);
+            }
+            numberReports(reportIndex, record.pendingStatus());
+            if (record.seqNum() != 0) {
+                DirectBuffer body = new UnsafeBuffer();
+                record.wrapBody(body);
+                if (body.capacity() > 0) {
+                    storeRun(/* reportCount= */ 0, /* isPossResend= */ false, NO_PENDING_STATUS, body);
+                }
+                setField(NEXT_SEQ_NUM, expectedSeqNum + 1);
+            }
+            if (record.closesSession() == Flag.TRUE) {
+                UnsentNumbers.findSummary(record)
+                        .ifPresent(summary -> storeUnsentRange(summary.firstUnwrittenSeqNum()));
+                setField(OWNER_CLIENT_ID, SessionListener.NO_CLIENT);
+            }
+        }
+
+        private void numberReports(long lastReportIndex, byte pendingStatus) {
+            numberRun(Math.min(lastReportIndex, getField(POSS_RESEND_REPORT_INDEX)), true, pendingStatus);
+            numberRun(lastReportIndex, false, pendingStatus);
+        }
+
+        private void numberRun(long lastReportIndex, boolean isPossResend, byte pendingStatus) {
+            long reportCount = lastReportIndex - getField(NUMBERED_REPORT_INDEX);
+            if (reportCount > 0) {
+                storeRun(reportCount, isPossResend, pendingStatus, NO_BODY);
+                setField(NUMBERED_REPORT_INDEX, lastReportIndex);
+                setField(NEXT_SEQ_NUM, getField(NEXT_SEQ_NUM) + reportCount);
+            }
+        }
+
+        private void storeRun(long reportCount, boolean isPossResend, byte pendingStatus, DirectBuffer body) {
+            int length = amendments
+                    .beginLateRun(sessionId)
+                    .sessionEpoch((int) getField(EPOCH))
+                    .nextRunIndex((int) getField(END_RUN))
+                    .firstSeqNum(getField(NEXT_SEQ_NUM))
+                    .firstReportIndex(getField(NUMBERED_REPORT_INDEX) + 1)
+                    .reportCount(reportCount)
+                    .possResend(Messages.toFlag(isPossResend))
+                    .pendingStatus(pendingStatus)
+                    .putBody(body, 0, body.capacity())
+                    .limit();
+            amendments.storeAmendment(sessionId, length);
+        }
+
+        private void storeUnsentRange(long firstSeqNum) {
+            if (firstSeqNum < getField(NEXT_SEQ_NUM)) {
+                int length = amendments
+                        .beginUnsentRange(sessionId, firstSeqNum, getField(NEXT_SEQ_NUM))
+                        .lateEpoch((int) getField(EPOCH))
+                        .limit();
+                amendments.storeAmendment(sessionId, length);
+            }
+        }
+
+        private long getField(int field) {
+            return entries.getElement(sessionId, entryIndex + field);
+        }
+
+        private void setField(int field, long value) {
+            entries.setElement(sessionId, entryIndex + field, value);
+        }
+    }
+}

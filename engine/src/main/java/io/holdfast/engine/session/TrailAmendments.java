@@ -1,0 +1,81 @@
+package io.holdfast.engine.session;
+
+import io.holdfast.engine.memory.LongListPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.store.Locator;
+import io.holdfast.engine.store.ReportStore;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.LateRunEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.UnsentRangeEncoder;
+import java.util.function.LongConsumer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Each session's LateRun and UnsentRange records in the report store. Only the audit trail reads them. */
+public final class TrailAmendments {
+    /** Exceeds every cursor of {@link SequenceRuns#resolveTrail}, so that one request lists either. */
+    public static final long FIRST_CURSOR = 1L << 62;
+
+    private final LongListPool locators;
+    private final ReportStore store;
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    public TrailAmendments(StateMemory memory, ReportStore store) {
+        this.locators = new LongListPool(memory, "trail.amendments");
+        this.store = store;
+    }
+
+    /**
+     * Passes on the locators of at most {@code maxItemCount} retained amendments.
+     *
+     * @param cursor {@link #FIRST_CURSOR}, and then the previous result, which is 0 at the end
+     */
+    public long listLocators(int sessionId, long cursor, int maxItemCount, LongConsumer consumer) {
+        long firstIndex = Math.max(cursor - FIRST_CURSOR, findFirstRetainedIndex(sessionId));
+        long endIndex = Math.min(firstIndex + maxItemCount, locators.getEndIndex(sessionId));
+        for (long index = firstIndex; index < endIndex; index++) {
+            consumer.accept(locators.getElement(sessionId, index));
+        }
+        return endIndex == locators.getEndIndex(sessionId) ? 0 : FIRST_CURSOR + endIndex;
+    }
+
+    /** The caller sets the other fields, and then calls {@link #storeAmendment}. */
+    LateRunEncoder beginLateRun(int sessionId) {
+        return new LateRunEncoder().wrapAndApplyHeader(buffer, 0, header).sessionId(sessionId);
+    }
+
+    /** The caller names the runs or the epoch, and then calls {@link #storeAmendment}. */
+    UnsentRangeEncoder beginUnsentRange(int sessionId, long firstSeqNum, long endSeqNum) {
+        return new UnsentRangeEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sessionId(sessionId)
+                .firstSeqNum(firstSeqNum)
+                .endSeqNum(endSeqNum)
+                .firstRunIndex(0)
+                .endRunIndex(0)
+                .lateEpoch(0);
+    }
+
+    void storeAmendment(int sessionId, int length) {
+        // A replay by a later release must store the same bytes.
+        header.version(ClusterVersion.V4);
+        locators.trimList(sessionId, findFirstRetainedIndex(sessionId));
+        locators.appendElement(sessionId, store.appendMessage(buffer, 0, length));
+    }
+
+    private long findFirstRetainedIndex(int sessionId) {
+        long reclaimPosition = store.getSegments().getReclaimPosition();
+        long low = locators.getStartIndex(sessionId);
+        long high = locators.getEndIndex(sessionId);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (Locator.getPosition(locators.getElement(sessionId, middle)) < reclaimPosition) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}
