@@ -18,6 +18,9 @@ final class RecoveryGate {
     /** After a long catch-up the gate also waits for the entries that came meanwhile, except for this many. */
     private static final int MAX_RECOVERED_LAG = 1000;
 
+    /** A gateway that a forced recovery stops is linked for less than this afterwards. */
+    private static final long MIN_SERVICE_TIME_NS = 5_000_000_000L;
+
     private final Replica replica;
     private final ClientWitnesses witnesses;
     private final RecoveryEvidence evidence;
@@ -31,6 +34,7 @@ final class RecoveryGate {
     private boolean hasEvidence;
     private boolean isForced;
     private boolean hasBeenForced;
+    private long lastUnservedNs;
     private boolean hasUnrecordedLoss;
     private long forceCommandId;
     /** The first term with a leader after the forced recovery, or 0. A log that reaches it has the entry of that loss. */
@@ -107,6 +111,7 @@ final class RecoveryGate {
         return forceCommandId;
     }
 
+    /** Tells whether this process has been through a forced recovery, and has served no gateway since. */
     boolean hasBeenForced() {
         return hasBeenForced;
     }
@@ -158,6 +163,11 @@ final class RecoveryGate {
 
     /** Evidence stays valid when its members leave. Later evidence replaces it, since it may require less. */
     void doWork(long nowNs) {
+        if (isClosed || replica.clientCount == 0) {
+            lastUnservedNs = nowNs;
+        } else if (nowNs - lastUnservedNs >= MIN_SERVICE_TIME_NS) {
+            hasBeenForced = false;
+        }
         if (!isClosed) {
             return;
         }

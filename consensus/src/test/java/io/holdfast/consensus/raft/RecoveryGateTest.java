@@ -529,6 +529,24 @@ class RecoveryGateTest {
     }
 
     @Test
+    void confirmsWithoutGatewayAfterForcedRecoveryOnlyUntilOneHasServed() {
+        SimulatedCluster cluster = startAndPowerOff();
+        startMembers(cluster, 0, 1, 2);
+        assertNoLeader(cluster);
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).forceRecovery(0));
+        cluster.waitForCommits();
+        cluster.runFor(6000 * MS);
+        RaftLog leader = cluster.getLog(cluster.findLeader());
+        assertThat(leader.isConfirmable(leader.getCommitIndex())).isTrue();
+
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).setReachableClientCount(1));
+        cluster.runFor(6000 * MS);
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).setReachableClientCount(0));
+
+        assertThat(leader.isConfirmable(leader.getCommitIndex())).isFalse();
+    }
+
+    @Test
     void waitsWithFormattedDiskBesideMemberThatNeverRan() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3);
         SimulatedDisk.Image formatted = cluster.getNode(1).getDisk().captureImage();
