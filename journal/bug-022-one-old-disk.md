@@ -34,3 +34,9 @@ instead: 1 and 2 would become another cluster, but that would stop the running g
 
 With 0fc5799f, `instruments halt` exited with 0 and was then lost, and the two empty logs elected a leader. With the fixes, the halt exited with 3.
 The empty logs waited, and the acknowledged order was there once the third matcher had returned.
+
+## After a forced recovery
+
+A model that tested the operator's tools read that the exception for a forced recovery lasted as long as the process. On a cluster that had
+served for 10 s since one, the halt again exited with 0 and was lost. The exception now ends once a gateway has been linked for 5 s, and the halt
+exited with 3. The test is `RecoveryGateTest.confirmsWithoutGatewayAfterForcedRecoveryOnlyUntilOneHasServed`.

@@ -14,6 +14,7 @@ Models that tested or read the system left these leads without running them. The
 | A fetch never reaches the leader | [Fixed](bug-resend-never-asks-leader.md). | Transcript test |
 | A backup's segment cannot repair a compacted file | [Fixed](bug-restored-segment-of-compacted-file.md). | Engine test |
 | `archive/` keeps days of a history that was given up | No wrong answer. Two such files stayed on disk, but `archive list` and `export` had only the new history. | Cluster |
+| A leader that was once forced confirms commands that no gateway saw | [Fixed](bug-022-one-old-disk.md#after-a-forced-recovery). | Cluster |
 | A stall restarts a download | [Already fixed](bug-stall-restarts-download.md). | Its test |
 | A returning matcher deposes the leader | [Already fixed](bug-returning-member-deposes-leader.md). | Its test |
 | A follower that needs a snapshot counts as healthy | [Already fixed](bug-011-download-retries-pin-damaged-snapshot.md). | Its test |
