@@ -14,6 +14,7 @@ import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.RetainedRecords;
 import io.holdfast.engine.store.SegmentCompactor;
 import io.holdfast.engine.store.StoreRepairer;
+import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
@@ -297,11 +298,9 @@ final class StateLifecycle implements Agent {
     }
 
     private EngineState createState(StateMemory memory) {
-        return new EngineState(
-                memory,
-                new ReportStore(memory, allocator, disk, writeWorker, config.store()),
-                listener,
-                config.pipeline());
+        ReportStore store = new ReportStore(memory, allocator, disk, writeWorker, config.store());
+        store.setClusterVersion(new ActiveVersion(memory)::getVersion);
+        return new EngineState(memory, store, listener, config.pipeline());
     }
 
     private void setState(EngineState newState) {

@@ -4,7 +4,6 @@ import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.Stage;
-import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -39,7 +39,6 @@ public final class ReportStore {
     private final Worker writeWorker;
     private final StoreConfig config;
     private final SegmentTable segments;
-    private final ActiveVersion version;
     private final MemoryTail tail;
     private final SegmentWriter writer;
     private final ChecksumQueue checksums = new ChecksumQueue();
@@ -54,6 +53,7 @@ public final class ReportStore {
     private long compactedPass;
     private PurgedRecords purgedRecords = (_, _) -> {};
 
+    private IntSupplier clusterVersion = () -> ClusterVersion.V1;
     private int segmentBytesLeft;
 
     /** Over restored memory, {@link #recoverFiles} must follow. */
@@ -63,7 +63,6 @@ public final class ReportStore {
         this.writeWorker = writeWorker;
         this.config = config;
         this.segments = new SegmentTable(memory, config.segmentSize());
-        this.version = new ActiveVersion(memory);
         long endPosition = segments.getEndPosition();
         this.tail = new MemoryTail(
                 allocator, config.tailSize(), endPosition - endPosition % DiskFile.BLOCK_SIZE, checksums::startChunk);
@@ -95,7 +94,7 @@ public final class ReportStore {
         int recordSize = RecordFormat.HEADER_SIZE + length;
         // From cluster version 4, no record starts so near the end that zeros in its place would pass for padding.
         if (recordSize > segmentBytesLeft
-                || (segmentBytesLeft < RecordFormat.MAX_SIZE && version.isAtLeast(ClusterVersion.V4))) {
+                || (segmentBytesLeft < RecordFormat.MAX_SIZE && clusterVersion.getAsInt() >= ClusterVersion.V4)) {
             startSegment();
         }
         long locator = Locator.packLocator(tail.getEndPosition(), length);
@@ -119,6 +118,10 @@ public final class ReportStore {
     /** Passes {@code tag} to the {@link ChecksumListener} after the checksums of the records so far. */
     public void appendMarker(long tag) {
         checksums.addResult(0, tag);
+    }
+
+    public void setClusterVersion(IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
     }
 
     public void setPurgedRecords(PurgedRecords purgedRecords) {
@@ -455,7 +458,7 @@ public final class ReportStore {
     private void startSegment() {
         tail.appendBytes(PADDING, 0, segmentBytesLeft);
         long segmentIndex = tail.getEndPosition() / config.segmentSize();
-        if (version.isAtLeast(ClusterVersion.V4)) {
+        if (clusterVersion.getAsInt() >= ClusterVersion.V4) {
             segments.markFixedEnd(segmentIndex - 1);
         }
         DirectBuffer header = new UnsafeBuffer(SegmentFormat.encodeHeader(segmentIndex, config.segmentSize()));
