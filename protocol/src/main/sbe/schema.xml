@@ -1040,6 +1040,8 @@
   <sbe:message name="CommitHeldCopies" id="152" sinceVersion="2">
     <field name="forwardId" id="1" type="int64"
            description="Its upper half is the index of that gateway"/>
+    <field name="previousPassAgeNs" id="3" type="int64" sinceVersion="4"
+           description="The time since the start of the last complete pass that included these requests, or negative"/>
     <data name="requests" id="2" type="Payload"/>
   </sbe:message>
 

@@ -94,6 +94,7 @@ final class CopyForwarder {
             nextForwardNs = nowNs + REPLY_TIMEOUT_NS;
             encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
                     .forwardId(forwardId)
+                    .previousPassAgeNs(deferredCopies.getPreviousPassAgeNs(nowNs))
                     .putRequests(new UnsafeBuffer(head), head.position(), head.remaining());
             leader.sendToLeader(buffer, encoder.limit());
         }

@@ -96,6 +96,10 @@ final class CopySpool {
         return !head.hasRemaining() && readOffset == endOffset;
     }
 
+    boolean isHeadRepeated() {
+        return deletedBytes + headOffset < passedPosition;
+    }
+
     /** Goes back to the first deferred request, if there is one and {@link #isAtEnd} holds. */
     boolean tryRewind() {
         if (deferredOffset == NO_OFFSET || !isAtEnd()) {

@@ -22,6 +22,7 @@ final class DeferredCopies {
     private BitSet previousSessionIds = new BitSet();
 
     private long passStartNs;
+    private long previousPassStartNs;
     private long progressNs;
 
     DeferredCopies(CopySpool spool) {
@@ -49,10 +50,16 @@ final class DeferredCopies {
         if (!sessionIds.isEmpty() && (isLogonWaiting || nowNs - progressNs >= delayNs)) {
             if (spool.tryRewind()) {
                 previousSessionIds = sessionIds;
+                previousPassStartNs = passStartNs;
             }
             sessionIds = new BitSet();
             progressNs = nowNs;
         }
+    }
+
+    /** Returns -1 during the first pass over the head, whose predecessors may still follow in the spool. */
+    long getPreviousPassAgeNs(long nowNs) {
+        return spool.isHeadRepeated() ? nowNs - previousPassStartNs : -1;
     }
 
     /** Returns the sessions whose Logon must wait for a pass. */

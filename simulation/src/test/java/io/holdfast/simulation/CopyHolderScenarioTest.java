@@ -61,6 +61,30 @@ class CopyHolderScenarioTest {
     }
 
     @Test
+    void keepsTheOrderOfCopiesThatArrivedBehindALaterOneWhileALogonWaits() {
+        startVenue(0);
+        backup.kill();
+        stopMatchers();
+        sendOtherCancels(12_000, MILLISECOND_NS / 3);
+        holdCancel();
+        broker.sendMessage("F", "11=LATER|41=X" + BUY);
+        simulator.runFor(500 * MILLISECOND_NS);
+        backup.getDisk().setExtraLatencyNs(10 * MILLISECOND_NS);
+        backup.start();
+        simulator.runFor(10 * SECOND_NS);
+        backup.getDisk().setExtraLatencyNs(0);
+        broker.disconnect();
+        otherBroker.disconnect();
+        primary.powerOff();
+
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        broker.tryLogOn(true, 1, "141=Y");
+        simulator.runFor(3 * SECOND_NS);
+
+        assertThat(broker.listMessages("150=4")).singleElement().asString().contains("|11=C|");
+    }
+
+    @Test
     void copiesToTheBackupOfAnEarlierMembership() {
         cluster.omitLastGateway();
         cluster.repairAll();

@@ -52,6 +52,10 @@ final class CopyBacklog {
         endPosition = rangeEndPosition;
     }
 
+    boolean isEmpty() {
+        return batch.isEmpty() && position >= endPosition;
+    }
+
     long getBatchId() {
         return batchId;
     }

@@ -171,7 +171,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         CopyStore.requireLayout(INPUT_QUERY_LAYOUT, buffer, offset, length);
         QueryUnansweredInputDecoder query =
                 new QueryUnansweredInputDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-        boolean exists = inputSource.pollUnansweredInput(query.sessionId(), query.mustDisconnect() == Flag.TRUE);
+        boolean mustDisconnect = query.mustDisconnect() == Flag.TRUE;
+        boolean exists = inputSource.pollUnansweredInput(query.sessionId(), mustDisconnect)
+                || (!mustDisconnect && sender.isSendingBacklog());
         if (!exists) {
             sender.flushCopies(clock.getNanoTime());
         }

@@ -157,6 +157,10 @@ public final class CopySender {
                 : new CommitProgress(committedPosition, endPosition);
     }
 
+    boolean isSendingBacklog() {
+        return !hasLeader && !backlog.isEmpty() && holders.stream().anyMatch(Holder::isResponsive);
+    }
+
     void flushCopies(long nowNs) {
         if (!unsent.isEmpty()) {
             sendCopies(nowNs);

@@ -57,6 +57,9 @@ final class CopyCommitter {
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
 
+    // By session.
+    private final Long2LongHashMap proposalTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     // By gateway.
     private final Long2LongHashMap busyTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
     private final Long2LongHashMap queryTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
@@ -118,14 +121,15 @@ final class CopyCommitter {
         if (!canPropose) {
             new Reply(forward.forwardId(), 0, receiver).sendReply();
         } else if (areHeldRequests(requests)) {
-            proposeRequests(forward.forwardId(), requests, receiver);
+            proposeRequests(forward.forwardId(), forward.previousPassAgeNs(), requests, receiver);
         } else {
             LOG.error("dropping {} bytes of copies that are no valid HeldRequests", requests.capacity());
             new Reply(forward.forwardId(), requests.capacity(), receiver).sendReply();
         }
     }
 
-    private void proposeRequests(long forwardId, DirectBuffer requests, Consumer<DirectBuffer> receiver) {
+    private void proposeRequests(
+            long forwardId, long previousPassAgeNs, DirectBuffer requests, Consumer<DirectBuffer> receiver) {
         int batchLength = BATCH_HEADER_LENGTH;
         int byteCount = 0;
         // The holders of a gateway's copies forward the same ones, which only the engine can tell apart.
@@ -146,13 +150,14 @@ final class CopyCommitter {
                         .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
                 Action action = nextSeqNums.get(held.logonId()) == held.firstSeqNum()
                         ? Action.PROPOSE
-                        : selectAction(request, order.sessionId(), forwardId >>> Integer.SIZE);
+                        : selectAction(request, order.sessionId(), forwardId >>> Integer.SIZE, previousPassAgeNs);
                 if (action == Action.RETRY) {
                     break;
                 }
                 if (action == Action.DEFER) {
                     deferredSessionIds.set(order.sessionId());
                 } else {
+                    proposalTimesNs.put(order.sessionId(), iterationNs);
                     nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1);
                     batchLength = Messages.putItem(batch, batchLength, request, 0, request.capacity());
                     requireStoredOutcome(order, batchLength - request.capacity() + order.offset());
@@ -191,7 +196,7 @@ final class CopyCommitter {
         pendingReplies.clear();
     }
 
-    private Action selectAction(DirectBuffer request, int sessionId, long gatewayIndex) {
+    private Action selectAction(DirectBuffer request, int sessionId, long gatewayIndex, long previousPassAgeNs) {
         if (!engine.getSessions().lacksHeldPredecessor(request)) {
             return Action.PROPOSE;
         }
@@ -203,7 +208,9 @@ final class CopyCommitter {
             return Action.RETRY;
         }
         boolean isLogonWaiting = engine.getSessions().isLogonWaiting(sessionId);
-        if (!isLogonWaiting && engine.getActiveVersion() >= ClusterVersion.V4) {
+        boolean hasPassedWithoutProgress = previousPassAgeNs >= 0
+                && iterationNs - Math.max(leaderSinceNs, proposalTimesNs.get(sessionId)) > previousPassAgeNs;
+        if (!(isLogonWaiting && hasPassedWithoutProgress) && engine.getActiveVersion() >= ClusterVersion.V4) {
             return Action.DEFER;
         }
         long idleNs = iterationNs - Math.max(leaderSinceNs, busyTimesNs.get(gatewayIndex));
