@@ -62,7 +62,7 @@ final class DiskDamage {
         }
     }
 
-    private record Backup(SimulatedDisk.Image image, long journalMark) {}
+    private record Backup(SimulatedDisk.Image image, long journalMark, OptionalLong outageStartNs) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -86,9 +86,12 @@ final class DiskDamage {
                     && !damages.containsKey(member)
                     && (!backups.containsKey(member) || random.nextInt(6) == 0)) {
                 SimulatedDisk disk = member.node.getDisk();
+                OptionalLong outageStartNs = member instanceof GatewayMember gateway
+                        ? gateway.findJournaledOutageStartNs()
+                        : OptionalLong.empty();
                 backups.put(
                         member,
-                        new Backup(disk.captureImage(), readJournalMark(disk).orElse(Long.MAX_VALUE)));
+                        new Backup(disk.captureImage(), readJournalMark(disk).orElse(Long.MAX_VALUE), outageStartNs));
             }
         }
     }
@@ -189,7 +192,7 @@ final class DiskDamage {
     }
 
     /**
-     * Excludes the one image that no mark can expose: the gateway has sent more, and no later mark is committed.
+     * Excludes the one image that nothing can expose: it shows no outage, and no later mark is committed.
      * A gateway writes a mark only after the previous one of its client epoch is committed.
      */
     private boolean canRestoreGateway(GatewayMember gateway) {
@@ -200,7 +203,10 @@ final class DiskDamage {
         }
         long mark = readJournalMark(disk).orElse(0);
         boolean hasCommittedLaterMark = (int) mark > 1 && mark - 1 > backup.journalMark();
+        boolean isOfCurrentOutage = backup.outageStartNs().isPresent()
+                && backup.outageStartNs().equals(gateway.findJournaledOutageStartNs());
         return hasCommittedLaterMark
+                || isOfCurrentOutage
                 || !disk.hasFile(JOURNAL_PATH)
                 || disk.getFileSize(JOURNAL_PATH) <= DiskFile.BLOCK_SIZE;
     }

@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.gateway.GatewayNode;
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
@@ -14,12 +15,16 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.simulation.FaultHistory.StoredData;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A machine that runs a {@link GatewayNode}. */
 final class GatewayMember extends ClusterMember {
     /** With a leader and a working disk, a gateway must have its journal back after this time. */
     private static final long JOURNAL_RECOVERY_NS = 2 * SECOND_NS;
+
+    /** After this time without a leader, a gateway must have journaled the start of the outage. */
+    private static final long OUTAGE_RECORD_TIMEOUT_NS = SECOND_NS;
 
     private static final int RESERVE_BYTES = 64 * 1024;
 
@@ -28,6 +33,7 @@ final class GatewayMember extends ClusterMember {
 
     private GatewayNode gateway;
     private long lastImpairedNs;
+    private long lastLeaderNs;
 
     GatewayMember(int index, ClusterPlan plan, Simulator simulator, RunReport report) {
         super(NodeId.ofGateway(index), plan, simulator, report);
@@ -45,6 +51,9 @@ final class GatewayMember extends ClusterMember {
 
     @Override
     void onIteration() {
+        if (!hasState(NodeState.NO_LEADER)) {
+            lastLeaderNs = simulator.getNowNs();
+        }
         if (!hasRunWithoutDisk()) {
             return;
         }
@@ -57,6 +66,15 @@ final class GatewayMember extends ClusterMember {
         if (nowNs - lastImpairedNs >= JOURNAL_RECOVERY_NS) {
             unwrittenData.clear();
         }
+    }
+
+    /** Returns the start of the current outage, if the journal must show it by now. */
+    OptionalLong findJournaledOutageStartNs() {
+        long nowNs = simulator.getNowNs();
+        boolean isJournaled = isActive()
+                && nowNs - lastLeaderNs > OUTAGE_RECORD_TIMEOUT_NS
+                && !faults.hasNodeFault(new Interval(lastLeaderNs, nowNs));
+        return isJournaled ? OptionalLong.of(lastLeaderNs) : OptionalLong.empty();
     }
 
     boolean hasRunWithoutDisk() {

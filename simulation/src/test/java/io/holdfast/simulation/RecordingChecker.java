@@ -125,9 +125,11 @@ final class RecordingChecker {
             } else if (type == EventType.DISCONNECTED && LOSS_REASONS.contains(event.getDisconnectReason())) {
                 Interval connection = new Interval(connect.getTimeNs(), event.getTimeNs());
                 Interval end = new Interval(lastReceivedNs - MAX_DISCONNECT_DELAY_NS, event.getTimeNs());
-                if (!getGatewayFaults(profile.name(), connect.getCode()).mayEndConnection(end, injectedFaults)
+                InjectedGatewayFaults gateway = getGatewayFaults(profile.name(), connect.getCode());
+                if (!gateway.mayEndConnection(end, injectedFaults)
                         && !simulation.mayReadSlowly(profile)
-                        && !events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
+                        && !(events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
+                                && gateway.mayLackLeader(connection))
                         && !(resetsAtEndOfDay(profile) && events.mayCloseDay(connection))) {
                     report.addFailure("session lost without a fault of its gateway: " + profile.name() + " " + event);
                 }
