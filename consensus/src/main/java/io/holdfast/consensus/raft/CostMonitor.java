@@ -67,7 +67,7 @@ final class CostMonitor {
             replica.successorIndex = probe.successorIndex();
         }
         if (probe.isReply() != 0) {
-            peer.roundTrip.onCompletedThrough(probe.requestTimeNs(), nowNs);
+            peer.onProbeReply(probe.requestTimeNs(), nowNs);
         } else {
             sendProbe(peer, true, probe.requestTimeNs(), nowNs);
         }

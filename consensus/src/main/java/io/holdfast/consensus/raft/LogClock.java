@@ -97,7 +97,7 @@ final class LogClock {
         memberOffsetsNs[replica.config.selfIndex()] = getOwnOffsetNs();
         for (Peer peer : replica.peers) {
             // A silent member continues the previous agreement. Otherwise one slow clock would stop a bare majority.
-            memberOffsetsNs[peer.index] = peer.isHeard(nowNs) ? peer.clockOffsetNs : previousOffsetNs;
+            memberOffsetsNs[peer.index] = peer.isHeard(nowNs) ? estimateOffsetNs(peer) : previousOffsetNs;
         }
         return replica.membership.getQuorumValue(memberOffsetsNs);
     }
@@ -150,6 +150,16 @@ final class LogClock {
         long lastTimestampNs = replica.log.getLastTimestampNs();
         long maxDriftNs = lastTimestampNs <= 0 ? 0 : (nowNs + continuedNs - lastTimestampNs) / MAX_DRIFT_DIVISOR;
         return Math.abs(nearestNs - continuedNs) <= maxDriftNs ? nearestNs : continuedNs;
+    }
+
+    /** A peer confirms a clock that matches the agreement, as long as the delay of its Status can explain the difference. */
+    private long estimateOffsetNs(Peer peer) {
+        long ownOffsetNs = getOwnOffsetNs();
+        long lagNs = ownOffsetNs - peer.clockOffsetNs;
+        boolean mayBeDelayed = lagNs > 0 && lagNs <= peer.maxStatusDelayNs;
+        return (mayBeDelayed && hasAgreement && isSynchronized(ownOffsetNs, agreedOffsetNs))
+                ? ownOffsetNs
+                : peer.clockOffsetNs;
     }
 
     private static boolean isSynchronized(long clockNs, long agreedNs) {

@@ -8,6 +8,8 @@ import io.holdfast.platform.DelayEstimator;
 
 /** The latest Status and Probe that another member has sent on its current link. */
 final class Peer {
+    private static final long MAX_PROBE_REPLY_AGE_NS = 1_000_000_000L;
+
     /** Long enough for a member that stalls now and then, as on a lossy link, to rank behind the others. */
     private static final double MEAN_COST_PERIOD_NS = 3e9;
 
@@ -46,6 +48,12 @@ final class Peer {
     boolean isDiskStalled;
     long diskStallSeenNs = Long.MIN_VALUE;
 
+    /** The last Status was sent after the Probe that was answered before it. It is 0 without a recent answer. */
+    long maxStatusDelayNs;
+
+    private long answeredProbeSentNs;
+    private long probeReplyNs = Long.MIN_VALUE;
+
     /** The member's wall clock minus this replica's monotonic clock. The message's delay makes it too low. */
     long clockOffsetNs;
 
@@ -74,6 +82,12 @@ final class Peer {
         meanUpdatedNs = nowNs;
     }
 
+    void onProbeReply(long requestTimeNs, long nowNs) {
+        roundTrip.onCompletedThrough(requestTimeNs, nowNs);
+        answeredProbeSentNs = requestTimeNs;
+        probeReplyNs = nowNs;
+    }
+
     void onStatus(StatusDecoder status, int selfIndex, long nowNs) {
         term = status.term();
         isFenceTerm = status.isFenceTerm() == 1;
@@ -100,6 +114,7 @@ final class Peer {
         isDiskStalled = status.flags().isDiskStalled();
         diskStallSeenNs = isDiskStalled ? nowNs : diskStallSeenNs;
         clockOffsetNs = status.clockTimeNs() - nowNs;
+        maxStatusDelayNs = probeReplyNs > nowNs - MAX_PROBE_REPLY_AGE_NS ? nowNs - answeredProbeSentNs : 0;
         agreedOffsetNs =
                 status.agreedTimeNs() == ReplicatedLog.NO_TIME ? Long.MIN_VALUE : status.agreedTimeNs() - nowNs;
         hasStatus = true;

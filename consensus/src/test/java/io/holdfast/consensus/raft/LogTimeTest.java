@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -77,6 +78,20 @@ class LogTimeTest {
 
         assertThat(cluster.history.getLastTimestampNs()).isCloseTo(cluster.getTrueTimeNs(), within(50 * MS));
         assertLogTimeIsTrue(cluster);
+    }
+
+    @Test
+    void ignoresDelayOfEveryLink() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        for (int delayMs = 0; delayMs <= 400; delayMs += 10) {
+            cluster.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(delayMs * MS));
+            cluster.runFor(100 * MS);
+        }
+        cluster.runFor(2000 * MS);
+
+        for (int member = 0; member < 3; member++) {
+            assertThat(cluster.getLog(member).getAgreedTimeNs()).isCloseTo(cluster.getTrueTimeNs(), within(5 * MS));
+        }
     }
 
     @Test
