@@ -15,8 +15,10 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.simulation.FaultHistory.StoredData;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A machine that runs a {@link GatewayNode}. */
 final class GatewayMember extends ClusterMember {
@@ -26,10 +28,14 @@ final class GatewayMember extends ClusterMember {
     /** After this time without a leader, a gateway must have journaled the start of the outage. */
     private static final long OUTAGE_RECORD_TIMEOUT_NS = SECOND_NS;
 
+    private static final long MIN_OUTAGE_NS = 250 * MILLISECOND_NS;
     private static final int RESERVE_BYTES = 64 * 1024;
 
     /** What the process may have only in memory, because its disk was full or failed. */
     private final Set<StoredData> unwrittenData = EnumSet.noneOf(StoredData.class);
+
+    /** The end of each time without a leader that counts as an outage, by its start. */
+    private final NavigableMap<Long, Long> outageEndsNs = new TreeMap<>();
 
     private GatewayNode gateway;
     private long lastImpairedNs;
@@ -53,6 +59,8 @@ final class GatewayMember extends ClusterMember {
     void onIteration() {
         if (!hasState(NodeState.NO_LEADER)) {
             lastLeaderNs = simulator.getNowNs();
+        } else if (simulator.getNowNs() - lastLeaderNs >= MIN_OUTAGE_NS) {
+            outageEndsNs.put(lastLeaderNs, simulator.getNowNs());
         }
         if (!hasRunWithoutDisk()) {
             return;
@@ -75,6 +83,10 @@ final class GatewayMember extends ClusterMember {
                 && nowNs - lastLeaderNs > OUTAGE_RECORD_TIMEOUT_NS
                 && !faults.hasNodeFault(new Interval(lastLeaderNs, nowNs));
         return isJournaled ? OptionalLong.of(lastLeaderNs) : OptionalLong.empty();
+    }
+
+    boolean hadOutage(Interval interval) {
+        return outageEndsNs.headMap(interval.endNs()).values().stream().anyMatch(endNs -> endNs >= interval.startNs());
     }
 
     boolean hasRunWithoutDisk() {

@@ -155,11 +155,13 @@ final class RecordingChecker {
 
     private boolean mayBeInOutage(GatewayMember gateway, long timeNs) {
         Interval instant = new Interval(timeNs, timeNs);
-        return simulation.cluster.matchers.stream()
-                .anyMatch(matcher -> matcher.faults.hasNodeFault(instant)
-                        || matcher.faults.hasLinkFault(gateway.faults, instant)
-                        || simulation.cluster.matchers.stream()
-                                .anyMatch(peer -> matcher.faults.hasLinkFault(peer.faults, instant)));
+        // An outage can outlast its faults, as when a bare majority waits for a gateway.
+        return gateway.hadOutage(new Interval(timeNs - Durations.SECOND_NS, timeNs))
+                || simulation.cluster.matchers.stream()
+                        .anyMatch(matcher -> matcher.faults.hasNodeFault(instant)
+                                || matcher.faults.hasLinkFault(gateway.faults, instant)
+                                || simulation.cluster.matchers.stream()
+                                        .anyMatch(peer -> matcher.faults.hasLinkFault(peer.faults, instant)));
     }
 
     private static String formatHistory(SessionHistory history, long originNs) {
