@@ -305,6 +305,31 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void countsRenumberedMessagesInTheSequenceResetOfAStall() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.pauseMatchers();
+        venue.runForMs(1000);
+        venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
+        venue.runForMs(100);
+        venue.broker.closeConnection();
+        venue.runForMs(2000);
+        venue.endFaults();
+        venue.logOnWithReset(PRIMARY);
+        assertThat(venue.listAllMessages().getLast()).contains("|35=j|", "|34=2|");
+        venue.runForMs(29_000);
+        venue.pauseMatchers();
+        venue.primary.getDisk().getFaults().hangOperations("journal");
+        venue.runForMs(2000);
+
+        venue.broker.sendMessage("1", "112=T");
+        venue.runForMs(100);
+
+        assertThat(venue.listAllMessages().getLast())
+                .contains("|35=4|", "|36=3|")
+                .doesNotContain("|123=");
+    }
+
+    @Test
     void sendsUnwrittenRejectsAndNoticesInTheirOrder() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.pauseMatchers();

@@ -25,6 +25,7 @@ final class KeepAliveSender {
     private final MessageEncoder encoder;
     private final DeliveryTracker delivery;
     private final FixMessage message;
+    private final LogonGrant grant;
     private final long intervalNs;
     private long nextRepeatNs = Long.MIN_VALUE;
     private int heldPollCount;
@@ -41,12 +42,13 @@ final class KeepAliveSender {
             MessageEncoder encoder,
             DeliveryTracker delivery,
             FixMessage message,
-            int heartbeatSeconds) {
+            AcceptedLogon logon) {
+        grant = logon.grant();
         this.queue = queue;
         this.encoder = encoder;
         this.delivery = delivery;
         this.message = message;
-        intervalNs = TimeUnit.SECONDS.toNanos(heartbeatSeconds);
+        intervalNs = TimeUnit.SECONDS.toNanos(logon.request().heartbeatSeconds());
     }
 
     void onBrokerMessage(FixMessage input, long nowNs) {
@@ -75,7 +77,10 @@ final class KeepAliveSender {
         if (heldPollCount < MIN_STALLED_POLL_COUNT || mayBrokerHaveGap(message)) {
             encoder.writeDuplicate(queue.getResentMessages(), message);
         } else {
-            encoder.writeSequenceReset(queue.getResentMessages(), message.getLong(Tags.MSG_SEQ_NUM));
+            // The messages that a reset has renumbered follow the reply as a resend.
+            long lastSeqNum =
+                    Math.max(message.getLong(Tags.MSG_SEQ_NUM), grant.replySeqNum() + grant.renumberedCount());
+            encoder.writeSequenceReset(queue.getResentMessages(), lastSeqNum);
         }
         return true;
     }

@@ -146,8 +146,7 @@ public final class SessionFactory {
 
     KeepAliveSender createKeepAliveSender(
             AcceptedLogon logon, OutputQueue queue, MessageEncoder encoder, DeliveryTracker delivery) {
-        return new KeepAliveSender(
-                queue, encoder, delivery, keepAliveMessage, logon.request().heartbeatSeconds());
+        return new KeepAliveSender(queue, encoder, delivery, keepAliveMessage, logon);
     }
 
     OutboundSequence createOutbound(
