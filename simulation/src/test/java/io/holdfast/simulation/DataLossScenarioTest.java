@@ -4,12 +4,18 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.ControlDefinitions;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.TradingDay;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.TradingCalendar;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -164,6 +170,46 @@ class DataLossScenarioTest {
         String lossTime =
                 SimulatedOperator.queryNote(simulator, leader).replaceAll(".*survived is from (\\S+Z).*", "$1");
         assertThat(Instant.parse(lossTime)).isBetween(copyTime.minusSeconds(1), copyTime);
+    }
+
+    @Test
+    void expiresNoOrderAtTheEndOfTheTradingHoursBeforeAGatewayHasStarted() {
+        LocalTime closeTime = LocalTime.of(9, 0, 10);
+        MatcherSettings defaults = MatcherSettings.DEFAULT;
+        MatcherSettings settings = new MatcherSettings(
+                defaults.sequenceLease(),
+                defaults.gatewayLostTimeout(),
+                defaults.minFailureTimeout(),
+                defaults.snapshotThresholdBytes(),
+                new TradingDay(closeTime, ZoneOffset.UTC));
+        TradingCalendar calendar = new TradingCalendar(
+                List.of(new TradingCalendar.Period(
+                        TradingCalendar.toDay(DayOfWeek.MONDAY), 0, closeTime.toSecondOfDay())),
+                List.of());
+        ClusterPlan calendarPlan =
+                Scenarios.createPlan(ClusterPlan.createConfig(3, 1, settings, GatewaySettings.DEFAULT)
+                        .withDefinitions(plan.config().sessions(), plan.config().instruments())
+                        .withControls(new ControlDefinitions(List.of(), calendar)));
+        simulator = new Simulator(1, calendarPlan.machines());
+        cluster = new SimulatedCluster(calendarPlan, simulator, new RunReport(simulator, false));
+        broker = new ScriptedBroker(simulator, calendarPlan.createBroker(0));
+        cluster.repairAll();
+        logOn();
+        expectResponse("D", "11=DAY" + TERMS + 1, "150=0");
+        broker.disconnect();
+        cluster.members.forEach(member -> member.node.powerOff());
+        simulator.runFor(15 * SECOND_NS);
+        cluster.matchers.forEach(ClusterMember::startIfStopped);
+        simulator.runFor(5 * SECOND_NS);
+
+        MatcherMember leader = cluster.findLeader().orElseThrow();
+        leader.node.execute(() -> leader.getLog().recordDataLoss(0));
+        simulator.runFor(SECOND_NS);
+        cluster.repairAll();
+        logOn();
+        simulator.runFor(SECOND_NS);
+
+        assertThat(findField(broker.listMessages("150=C").getFirst(), 17)).matches("17=[0-9]{15}");
     }
 
     @Test

@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
 /** All the commands that a leader originates. */
 public final class LeaderTasks {
     private final List<LeaderTask> tasks = new ArrayList<>();
-    private final List<LeaderTask> reportingTasks;
+    private final List<LeaderTask> reportingTasks = new ArrayList<>();
     private final BooleanSupplier mayCauseReports;
     private final Engine engine;
     private final VersionActivator activator;
@@ -48,13 +48,12 @@ public final class LeaderTasks {
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);
-        tasks.add(definitions);
-        reportingTasks = List.of(
-                new BackgroundTicker(environment, engine, proposer),
-                new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
-        tasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
+        reportingTasks.add(definitions);
+        reportingTasks.add(new BackgroundTicker(environment, engine, proposer));
+        reportingTasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
+        reportingTasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
         if (tradingDay != null) {
-            tasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
+            reportingTasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
         }
     }
 
@@ -80,7 +79,10 @@ public final class LeaderTasks {
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).pollTask(nowNs);
         }
-        for (int i = 0; i < reportingTasks.size() && mayCauseReports.getAsBoolean(); i++) {
+        if (engine.getVenue().isVenueDefined() && !mayCauseReports.getAsBoolean()) {
+            return;
+        }
+        for (int i = 0; i < reportingTasks.size(); i++) {
             reportingTasks.get(i).pollTask(nowNs);
         }
     }
