@@ -77,13 +77,13 @@ record InjectedGatewayFaults(
         return streamHolders(write, read.endNs()).noneMatch(holder -> isReachable(holder, read));
     }
 
-    /** Returns whether a fault or a drain of the gateway overlaps {@code connection}. */
-    boolean mayEndConnection(Interval connection, List<Fault> faults) {
-        return gateway.faults.hasNodeFault(toSimulatorTime(connection))
+    /** A drain's Logout may wait through an outage, so a drain need only overlap {@code connection}, not its {@code end}. */
+    boolean mayEndConnection(Interval connection, Interval end, List<Fault> faults) {
+        return gateway.faults.hasNodeFault(toSimulatorTime(end))
                 || !gateway.faults
                         .listDrains(sessionName, toSimulatorTime(connection))
                         .isEmpty()
-                || mayHaveFault(connection, faults);
+                || mayHaveFault(end, faults);
     }
 
     /** Returns {@code write}, and each later interval before {@code endNs} in which the gateway could send its copies. */

@@ -126,7 +126,7 @@ final class RecordingChecker {
                 Interval connection = new Interval(connect.getTimeNs(), event.getTimeNs());
                 Interval end = new Interval(lastReceivedNs - MAX_DISCONNECT_DELAY_NS, event.getTimeNs());
                 InjectedGatewayFaults gateway = getGatewayFaults(profile.name(), connect.getCode());
-                if (!gateway.mayEndConnection(end, injectedFaults)
+                if (!gateway.mayEndConnection(connection, end, injectedFaults)
                         && !simulation.mayReadSlowly(profile)
                         && !(events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
                                 && gateway.mayLackLeader(connection))
