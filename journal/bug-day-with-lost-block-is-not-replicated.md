@@ -9,7 +9,7 @@ Damage behind a lost block was never repaired either.
 
 **Fix:** An answer without a block carries the size of the peer's file. Once every peer has answered so for 4 s, the writer of a
 reclaimed day leaves a gap and goes on to the end of the largest file. The result replaces the matcher's own file only if it has
-gained a block. The job stays, so a copy that appears later fills the gap. Refusing such a backup would have been worse: one lost
+gained a block and met no read error (`keepsFileWhoseUnreadableBlockMayBeTheOnlyCopy`). The job stays, so a copy that appears later fills the gap. Refusing such a backup would have been worse: one lost
 block then fails every backup.
 
 **Test:** In `ArchiveTest`: `copiesDayWithLostBlockToReplacedDisk`, `copiesDayWithLostEndFromItsOnlyHolderAndRepairsItLater` and

@@ -230,6 +230,22 @@ class ArchiveTest {
         pollUntil(() -> listBlockIndexes(0).equals(expectedIndexes));
     }
 
+    @Test
+    void keepsFileWhoseUnreadableBlockMayBeTheOnlyCopy() {
+        expireFirstDay();
+        waitUntilReclaimed();
+        String path = findFile(0, 0).orElseThrow().getPath();
+        cluster.getNode(0).powerOff();
+        cluster.getNode(0).getDisk().markBadBlock(path, 5 * DiskFile.BLOCK_SIZE);
+        cluster.getNode(0).getDisk().flipBit(path, 8 * DiskFile.BLOCK_SIZE + 40, 0);
+        List.of(1, 2).forEach(index -> cluster.getNode(index).getDisk().flipBit(path, 5 * DiskFile.BLOCK_SIZE + 40, 0));
+        cluster.getNode(0).start();
+
+        cluster.simulator.runFor(20 * SECOND_NS);
+
+        assertThat(listBlockIndexes(0)).contains(7, 9).doesNotContain(8);
+    }
+
     /** One of the two zones has another date than UTC, whatever the time of the close. */
     @ParameterizedTest
     @ValueSource(ints = {-13, 13})

@@ -14,11 +14,13 @@ import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class ArchiveDirectory {
     private final Disk disk;
     private final Worker worker;
     private final NavigableMap<DayId, ArchiveFile> files = new TreeMap<>();
+    private final AtomicLong readErrorCount = new AtomicLong();
     private @Nullable String failure;
 
     // Only the worker uses these.
@@ -52,6 +55,10 @@ final class ArchiveDirectory {
 
     NavigableMap<DayId, ArchiveFile> getFiles() {
         return files;
+    }
+
+    long getReadErrorCount() {
+        return readErrorCount.get();
     }
 
     /** Returns 0 if {@code day} has no file. */
@@ -173,9 +180,19 @@ final class ArchiveDirectory {
 
     private Optional<ArchiveBlock> findBlock(BlockFinder blockFinder, String path, BlockAddress address) {
         try (DiskFile file = disk.openExistingDirectFile(path)) {
-            return blockFinder.findBlock(file::read, file.getSize(), address);
+            return blockFinder.findBlock(
+                    (target, position) -> readBytes(file, target, position), file.getSize(), address);
         } catch (UncheckedIOException e) {
             return Optional.empty();
+        }
+    }
+
+    private int readBytes(DiskFile file, ByteBuffer target, long position) {
+        try {
+            return file.read(target, position);
+        } catch (UncheckedIOException e) {
+            readErrorCount.incrementAndGet();
+            throw e;
         }
     }
 

@@ -118,6 +118,7 @@ final class ArchiveWriter {
         // These describe the current pass.
         long failedAttemptCount;
         long addedBytes;
+        long startReadErrorCount;
         boolean hasGap;
 
         Job(ArchiveFile file) {
@@ -156,6 +157,7 @@ final class ArchiveWriter {
             hasSpace = false;
             failedAttemptCount = 0;
             addedBytes = 0;
+            startReadErrorCount = directory.getReadErrorCount();
             hasGap = false;
             if (!isRepair && directory.getFiles().containsKey(file.day())) {
                 isRepair = true;
@@ -187,7 +189,10 @@ final class ArchiveWriter {
 
         private void writeBlock(@Nullable ArchiveBlock block, BlockAddress next, boolean endsPass) {
             pacer.onTransferred(next.expectedOffset() - address.expectedOffset(), clock.getNanoTime());
-            boolean endsFile = endsPass && (!hasGap || addedBytes > 0);
+            // A gap must not replace a block that may become readable again.
+            boolean isImprovement =
+                    addedBytes > 0 && (!isRepair || directory.getReadErrorCount() == startReadErrorCount);
+            boolean endsFile = endsPass && (!hasGap || isImprovement);
             directory.writeBlock(file, address, block, endsFile, isWritten -> {
                 address = next;
                 if (!isWritten) {
