@@ -7,6 +7,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.DropCopyScopes;
+import io.holdfast.engine.session.FencedEpochs;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.LogonApplier;
 import io.holdfast.engine.session.MovingSessions;
@@ -18,6 +19,8 @@ import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.session.SessionNumbering;
 import io.holdfast.engine.session.SessionTable;
+import io.holdfast.engine.session.TrailAmendments;
+import io.holdfast.engine.session.UnsentNumbers;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -37,6 +40,7 @@ final class EngineState {
     final StagedDefinitions stagedDefinitions;
     final ReportStreams streams;
     final SequenceRuns runs;
+    final TrailAmendments trailAmendments;
     final SessionTable sessions;
     final MatchingEngine matching;
     final HeldRequestTable heldRequests;
@@ -82,11 +86,14 @@ final class EngineState {
                 matching::onSequenceReset);
         this.gateways = new GatewayTable(memory);
         this.movingSessions = new MovingSessions(memory, directory, sessions::isServed, matching::cancelOnDisconnect);
+        this.trailAmendments = new TrailAmendments(memory, store);
         this.numbering = new SessionNumbering(
                 directory,
                 sessions,
                 streams,
                 runs,
+                new UnsentNumbers(memory, trailAmendments),
+                new FencedEpochs(memory, streams, trailAmendments),
                 store,
                 heldRequests,
                 movingSessions,

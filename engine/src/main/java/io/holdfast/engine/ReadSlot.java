@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.session.SequenceRuns;
+import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
@@ -107,12 +108,29 @@ final class ReadSlot implements Worker.Task {
         startBatchRead(state, fetchId, sessionId, status, fromSeqNum, nextSeqNum, consumer);
     }
 
-    /** Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail}. */
+    /**
+     * Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail} or of
+     * {@link TrailAmendments#listLocators}. An item whose number is unsent so far has seqNum 0.
+     */
     void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
         messages.clear();
         // A batch that is cut short continues at a MsgSeqNum, which is no cursor. So every item must fit.
         int maxItemCount = Math.min(seqNums.length, ReportReader.MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
-        long nextCursor = state.runs.resolveTrail(sessionId, cursor, maxItemCount, createItemHandler(state));
+        SequenceRuns.ItemHandler handler = createItemHandler(state);
+        long nextCursor;
+        if (cursor >= TrailAmendments.FIRST_CURSOR) {
+            nextCursor = state.trailAmendments.listLocators(
+                    sessionId, cursor, maxItemCount, locator -> handler.onItem(0, 0, false, (byte) 0, 0, locator));
+        } else {
+            nextCursor = state.runs.resolveTrail(
+                    sessionId,
+                    cursor,
+                    maxItemCount,
+                    (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
+                        long sentSeqNum = state.numbering.isUnsent(sessionId, runIndex, seqNum) ? 0 : seqNum;
+                        handler.onItem(sentSeqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator);
+                    });
+        }
         startBatchRead(state, 0, sessionId, FetchStatus.OK, cursor, nextCursor, consumer);
     }
 

@@ -43,7 +43,9 @@ final class ArchiveChecker {
             simulation.report.addFailure("the matchers' archives differ");
         }
         simulation.report.addCount("archived days", expected.size());
-        compareWithBrokers(expected.stream().flatMap(List::stream).toList());
+        List<DirectBuffer> messages = expected.stream().flatMap(List::stream).toList();
+        compareWithBrokers(messages);
+        new UnsentRangeChecker(messages).checkBrokers(simulation);
     }
 
     private long closeLastDay() {

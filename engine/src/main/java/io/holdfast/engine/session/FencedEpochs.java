@@ -49,7 +49,9 @@ public final class FencedEpochs {
     }
 
     void discardEpochs(int sessionId) {
-        entries.trimList(sessionId, entries.getEndIndex(sessionId));
+        if (entries.getEndIndex(sessionId) > 0) {
+            entries.trimList(sessionId, entries.getEndIndex(sessionId));
+        }
     }
 
     /** Changes nothing unless {@code record} continues a fenced epoch of {@code clientId}. */

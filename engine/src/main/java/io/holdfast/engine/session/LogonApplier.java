@@ -189,6 +189,7 @@ public final class LogonApplier {
         boolean isExact = rules.continuesExactly(clientId, logon);
         boolean skipsLease = rules.skipsLease(clientId, logon);
         numbering.endEpoch(sessionId);
+        numbering.saveFencedFrontier(sessionId);
         if (rules.getStep(logon) == LogonStep.OPEN) {
             table.provisionalLogons.saveRow(sessionId, isReset, rules.mayLackRecords(clientId, sessionId));
             table.brokerClocks.onLogonAccepted(sessionId, logon.sendingTimeNs(), timestampNs);

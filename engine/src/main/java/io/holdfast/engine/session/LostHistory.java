@@ -20,6 +20,7 @@ public final class LostHistory {
     public static void distrustDelivery(
             int sessionId, SessionTable table, SessionNumbering numbering, ReportStreams streams) {
         numbering.finalizeLogon(sessionId);
+        numbering.onDataLost(sessionId);
         table.rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
         if (table.rows.getValue(sessionId, CONNECTION) != CLOSED) {
             table.rows.setFlag(sessionId, IS_FROZEN, true);

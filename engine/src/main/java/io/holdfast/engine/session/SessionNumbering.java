@@ -42,6 +42,8 @@ public final class SessionNumbering {
     private final LongTable rows;
     private final ReportStreams streams;
     private final SequenceRuns runs;
+    private final UnsentNumbers unsentNumbers;
+    private final FencedEpochs fencedEpochs;
     private final ReportStore store;
     private final HeldRequestTable heldRequests;
     private final MovingSessions movingSessions;
@@ -54,6 +56,8 @@ public final class SessionNumbering {
             SessionTable table,
             ReportStreams streams,
             SequenceRuns runs,
+            UnsentNumbers unsentNumbers,
+            FencedEpochs fencedEpochs,
             ReportStore store,
             HeldRequestTable heldRequests,
             MovingSessions movingSessions,
@@ -64,6 +68,8 @@ public final class SessionNumbering {
         this.rows = table.rows;
         this.streams = streams;
         this.runs = runs;
+        this.unsentNumbers = unsentNumbers;
+        this.fencedEpochs = fencedEpochs;
         this.store = store;
         this.heldRequests = heldRequests;
         this.movingSessions = movingSessions;
@@ -103,6 +109,9 @@ public final class SessionNumbering {
         if (!isCurrentOwner(clientId, sessionId, record.sessionEpoch())
                 || rows.getValue(sessionId, CONNECTION) == CLOSED
                 || isEndedByDataLoss(sessionId)) {
+            if (directory.hasSession(sessionId)) {
+                fencedEpochs.applyRecord(clientId, record);
+            }
             return;
         }
         completeDeferredReset(sessionId);
@@ -120,6 +129,7 @@ public final class SessionNumbering {
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
         startMoveIfRequested(record);
         if (record.closesSession() == Flag.TRUE) {
+            unsentNumbers.onConnectionClosed(record, table.getNextSeqNum(sessionId));
             endConnection(sessionId, CLOSED);
         }
     }
@@ -187,6 +197,9 @@ public final class SessionNumbering {
             return CommandOutcome.CONFLICT;
         }
         endEpoch(sessionId);
+        if (table.isLoggedOn(sessionId) || nextOutboundSeqNum != 0) {
+            saveFencedFrontier(sessionId);
+        }
         if (table.isLoggedOn(sessionId)) {
             fenceOwner(sessionId);
         }
@@ -210,6 +223,13 @@ public final class SessionNumbering {
         return CommandOutcome.OK;
     }
 
+    /** Tells whether no connection can have written {@code seqNum} of the run {@code runIndex}, although a resend still may. */
+    public boolean isUnsent(int sessionId, int runIndex, long seqNum) {
+        return runIndex >= runs.getFirstRun(sessionId)
+                && !isDeliveryUncertain(sessionId)
+                && unsentNumbers.containsSeqNum(sessionId, seqNum);
+    }
+
     private boolean isCurrentOwner(int clientId, int sessionId, int epoch) {
         // The row of an undefined session reads as epoch 0.
         return epoch > 0
@@ -221,9 +241,27 @@ public final class SessionNumbering {
     /** A Logon that is still provisional may have been answered, so its numbering stands. */
     void endEpoch(int sessionId) {
         finalizeLogon(sessionId);
+        if (isDeliveryUncertain(sessionId)) {
+            unsentNumbers.discardRanges(sessionId);
+        }
         if (table.version.isAtLeast(ClusterVersion.V2)) {
             heldRequests.endEpoch(sessionId);
         }
+    }
+
+    /** Lets the audit trail take the records that the owner of the ending epoch has yet to commit. */
+    void saveFencedFrontier(int sessionId) {
+        if (table.version.isAtLeast(ClusterVersion.V4)
+                && table.mayHaveUncommittedRecords(sessionId)
+                && !rows.getFlag(sessionId, IS_FROZEN)) {
+            fencedEpochs.addEpoch(sessionId, table, runs.getEndRun(sessionId));
+        }
+    }
+
+    /** The lost entries may have resent any number, and a late record may name a lost report. */
+    void onDataLost(int sessionId) {
+        unsentNumbers.discardRanges(sessionId);
+        fencedEpochs.discardEpochs(sessionId);
     }
 
     void finalizeLogon(int sessionId) {
@@ -255,7 +293,11 @@ public final class SessionNumbering {
     }
 
     void numberAllReports(int sessionId) {
+        long firstSeqNum = table.getNextSeqNum(sessionId);
         numberReports(sessionId, streams.getLastReportIndex(sessionId));
+        if (!isDeliveryUncertain(sessionId)) {
+            unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
+        }
     }
 
     void numberReply(int sessionId, long replySeqNum) {
@@ -287,15 +329,22 @@ public final class SessionNumbering {
     private void completeDeferredReset(int sessionId) {
         if (table.isResetDeferred(sessionId)) {
             UndeliveredRuns undelivered = table.findRunsToRenumber(sessionId);
-            runs.dropRuns(sessionId);
+            dropRuns(sessionId);
+            long firstSeqNum = table.getNextSeqNum(sessionId);
             runs.renumberRuns(
                     sessionId,
                     undelivered,
                     reportIndex -> numberReports(sessionId, reportIndex),
                     () -> rows.addValue(sessionId, NEXT_SEQ_NUM, 1) - 1);
+            unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
             completeReset(sessionId, table.getEpoch(sessionId) - 1);
             table.provisionalLogons.onResetCompleted(sessionId);
         }
+    }
+
+    private void dropRuns(int sessionId) {
+        unsentNumbers.onRunsDropped(sessionId, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
+        runs.dropRuns(sessionId);
     }
 
     private void completeReset(int sessionId, int lastEpochBeforeReset) {
@@ -337,7 +386,7 @@ public final class SessionNumbering {
                 ? streams.getLastReportIndex(sessionId)
                 : rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
         if (nextSeqNum < table.getNextSeqNum(sessionId) && !table.isResetDeferred(sessionId)) {
-            runs.dropRuns(sessionId);
+            dropRuns(sessionId);
         }
         rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, possiblyWrittenIndex);
         rows.setValue(sessionId, NUMBERED_REPORT_INDEX, table.getDeliveredReportIndex(sessionId));

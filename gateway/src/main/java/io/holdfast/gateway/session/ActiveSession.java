@@ -611,7 +611,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
         }
-        outbound.appendClosingRecord(computeRemainingReconnectTimeS());
+        outbound.appendClosingRecord(
+                computeRemainingReconnectTimeS(), resender.getFirstResentSeqNum(), resender.getEndResentSeqNum());
         orders.releaseOrders();
         flow.releaseBudget();
         state = State.FINISHED;

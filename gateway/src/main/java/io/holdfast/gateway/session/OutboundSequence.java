@@ -192,9 +192,10 @@ final class OutboundSequence {
         recordWriter.appendOrderRateState(sessionId, emptyTimeNs);
     }
 
-    void appendClosingRecord(int reconnectTimeoutS) {
+    void appendClosingRecord(int reconnectTimeoutS, long firstResentSeqNum, long endResentSeqNum) {
         beginRecord().closesSession(Flag.TRUE).reconnectTimeoutS(reconnectTimeoutS);
-        recordWriter.appendRecord();
+        recordWriter.appendRecordWithSummary(
+                firstResentSeqNum, endResentSeqNum, nextSeqNum - output.countUnwrittenMessages());
     }
 
     private SequenceRecordEncoder beginLocalRecord() {

@@ -4,6 +4,7 @@ import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.Orders;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The live and the archived {@code audit} of a fill that a refused Logon has numbered, and a reset numbers again. */
 class AuditAfterResetTest {
@@ -55,17 +58,85 @@ class AuditAfterResetTest {
 
     @Test
     void omitsSeqNumThatWasNeverSent() {
+        assertThat(listFillSeqNums(runCommand(cluster, "audit", session.senderCompId())
+                        .assertExitCode(0)
+                        .lines()
+                        .toList()))
+                .containsExactly("0");
+
         String fill = receiveFillAfterReset(session);
 
         for (List<String> messages : readAudits()) {
-            assertThat(messages).containsOnlyOnce(fill);
-            KnownIssue.expectFailure(
-                    "lines of the fill",
-                    () -> assertThat(messages)
-                            .filteredOn(message -> message.contains("|150=F|"))
-                            .as("lines of the fill")
-                            .hasSize(1));
+            assertThat(messages)
+                    .filteredOn(message -> message.contains("|150=F|"))
+                    .containsExactly(fill);
         }
+    }
+
+    @Test
+    void omitsSeqNumThatConnectedBrokerDidNotRequest() {
+        try (FixClient buyer = logOnWithOldNumbers()) {
+            buyer.logOut();
+        }
+        cluster.waitUntilLoggedOut(session);
+        receiveFillAfterReset(session);
+
+        assertThat(readAudits())
+                .allSatisfy(messages -> assertThat(listFillSeqNums(messages)).containsExactly("2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void printsSeqNumThatWasResent(boolean isGatewayKilled) {
+        try (FixClient buyer = logOnWithOldNumbers()) {
+            buyer.expectResponse("35=2|7=4|16=4", "34=4|150=F");
+            if (isGatewayKilled) {
+                restartGateway();
+            }
+        }
+        cluster.waitUntilLoggedOut(session);
+        try (FixClient buyer = new FixClient(session)) {
+            buyer.logOnWithReset(cluster.getFixAddress(0));
+        }
+        cluster.waitUntilLoggedOut(session);
+
+        assertThat(readAudits())
+                .allSatisfy(messages -> assertThat(listFillSeqNums(messages)).startsWith("4"));
+    }
+
+    @Test
+    void omitsSeqNumThatCrashedGatewayDidNotResend() {
+        try (FixClient _ = logOnWithOldNumbers()) {
+            restartGateway();
+        }
+        receiveFillAfterReset(session);
+
+        for (List<String> messages : readAudits()) {
+            KnownIssue.expectFailure(
+                    "numbers of the fill",
+                    () -> assertThat(listFillSeqNums(messages))
+                            .as("numbers of the fill")
+                            .containsExactly("2"));
+        }
+    }
+
+    private FixClient logOnWithOldNumbers() {
+        FixClient buyer = new FixClient(session);
+        buyer.setNextSeqNum(4);
+        buyer.logOn(cluster.getFixAddress(0));
+        return buyer;
+    }
+
+    private void restartGateway() {
+        cluster.getNodes().killNode(NodeId.ofGateway(0));
+        cluster.startAllNodes();
+    }
+
+    private static List<String> listFillSeqNums(List<String> messages) {
+        return messages.stream()
+                .filter(message -> message.contains("|150=F|"))
+                .map(message -> message.replaceAll(".*\\|34=(\\d+).*", "$1"))
+                .toList();
     }
 
     private String receiveFillAfterReset(TestSession currentSession) {
@@ -95,7 +166,7 @@ class AuditAfterResetTest {
     }
 
     /** Also removes CheckSum(10), which covers SendingTime(52). */
-    private static String removeSendingTime(String message) {
+    static String removeSendingTime(String message) {
         return message.replaceAll("\\|(52|10)=[^|]*", "");
     }
 }

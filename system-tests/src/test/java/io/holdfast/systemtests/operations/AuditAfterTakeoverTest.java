@@ -1,0 +1,118 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.Orders;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import io.holdfast.testsupport.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The live and the archived {@code audit} of what a gateway sent in an outage, before it died and the broker went to the backup. */
+class AuditAfterTakeoverTest {
+    private static final NodeId PRIMARY = NodeId.ofGateway(0);
+
+    @AutoClose
+    private final TestCluster cluster = TestCluster.startCluster(1, 2, "");
+
+    private final TestSession session = cluster.addSession();
+    private final List<String> receivedMessages = new ArrayList<>();
+
+    @AutoClose
+    private final FixClient broker = new FixClient(session);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void printsResponsesFromJournalOfReturningGateway(boolean isReset) {
+        moveToBackupInOutage(isReset);
+        cluster.startAllNodes();
+
+        assertThat(readAudit()).isEqualTo(receivedMessages);
+        runCommand(cluster, "close-day").assertExitCode(0);
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        archive.waitForFiles(days -> days);
+        assertThat(readAudit("--date=" + archive.listDays().getLast().file().date()))
+                .isEqualTo(receivedMessages);
+    }
+
+    @Test
+    void printsResponsesOfGatewayThatLostItsDisk() {
+        moveToBackupInOutage(/* isReset= */ false);
+        cluster.getNodes().wipeNode(PRIMARY);
+        cluster.startAllNodes();
+
+        List<String> messages = readAudit();
+        KnownIssue.expectFailure(
+                "audit trail", () -> assertThat(messages).as("audit trail").isEqualTo(receivedMessages));
+    }
+
+    private void moveToBackupInOutage(boolean isReset) {
+        String symbol = cluster.allocateSymbol();
+        broker.logOn(cluster.getFixAddress(0));
+        broker.sendMessage(Orders.formatBuy("X", symbol, 1, "5"));
+        receiveUntil("150=0");
+        cluster.getNodes().pauseNode(NodeId.ofMatcher(0));
+        TestCluster.waitUntil("an order gets 380=4 in place of a notice", () -> {
+            broker.sendMessage(Orders.formatBuy("LATE" + broker.getNextSeqNum(), symbol, 1, "5"));
+            return receiveResponse().hasFields("35=j|380=4");
+        });
+        broker.sendMessage(Orders.formatCancel("C", "X", symbol));
+        receiveUntil("150=6");
+        // A resumed matcher would still read the gateway's records from its socket.
+        cluster.getNodes().killNode(NodeId.ofMatcher(0));
+        cluster.getNodes().killNode(PRIMARY);
+        cluster.getNodes().startNode(NodeId.ofMatcher(0));
+        TestCluster.waitUntil(
+                "the matcher leads",
+                () -> cluster.getNodes().getStatus().findLeader().isPresent());
+        TestCluster.waitUntil(
+                "the backup has committed its copy of the cancel",
+                () -> runCommand(cluster, "audit", session.senderCompId())
+                        .assertExitCode(0)
+                        .lines()
+                        .anyMatch(line -> line.contains("|150=4|")));
+        if (isReset) {
+            broker.logOnWithReset(cluster.getFixAddress(1));
+        } else {
+            broker.logOn(cluster.getFixAddress(1));
+        }
+        receiveUntil("150=4");
+        broker.close();
+        cluster.waitUntilLoggedOut(session);
+    }
+
+    private void receiveUntil(String fields) {
+        TestCluster.waitUntil(
+                "a message with " + fields, () -> receiveResponse().hasFields(fields));
+    }
+
+    private ReceivedMessage receiveResponse() {
+        ReceivedMessage message;
+        do {
+            message = broker.receiveMessage().orElseThrow();
+        } while (!message.getValue(35).matches("[89j]"));
+        receivedMessages.add(AuditAfterResetTest.removeSendingTime(message.text()));
+        return message;
+    }
+
+    private List<String> readAudit(String... options) {
+        String[] arguments = Stream.concat(Stream.of("audit", session.senderCompId()), Stream.of(options))
+                .toArray(String[]::new);
+        return runCommand(cluster, arguments)
+                .assertExitCode(0)
+                .lines()
+                .map(AuditAfterResetTest::removeSendingTime)
+                .toList();
+    }
+}
