@@ -17,11 +17,13 @@ import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -110,6 +112,18 @@ class ReportRepairTest {
             damaged.repairFrom(peer);
             assertThat(damaged.readFile(segment)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void findsZeroedLastRecordOfSegmentOfVersion3() {
+        Member earlier = new Member(ClusterVersion.V3);
+        earlier.zeroLastRecord(earlier.fixture.takeSnapshot().get(1));
+
+        KnownIssue.expectFailure(
+                "damaged ranges",
+                () -> assertThat(earlier.fixture.scrubFiles())
+                        .as("damaged ranges")
+                        .isPositive());
     }
 
     @Test
@@ -397,12 +411,20 @@ class ReportRepairTest {
 
     /** An engine with several segments, over which the undelivered reports of one session are spread. */
     private static final class Member {
-        final EngineFixture fixture = new EngineFixture(4);
-        final SimulatedDisk disk = fixture.node.getDisk();
-        final TestSession absent = fixture.addSession("F");
-        final TestSession busy = fixture.addSession("G");
+        final EngineFixture fixture;
+        final SimulatedDisk disk;
+        final TestSession absent;
+        final TestSession busy;
 
         Member() {
+            this(ClusterVersion.LATEST);
+        }
+
+        Member(int clusterVersion) {
+            fixture = new EngineFixture(4, EngineConfig.forSimulation(), clusterVersion);
+            disk = fixture.node.getDisk();
+            absent = fixture.addSession("F");
+            busy = fixture.addSession("G");
             absent.logOn(PRIMARY);
             busy.logOn(PRIMARY);
             executeTrades(5);

@@ -7,6 +7,7 @@ import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.sbe.CommitPositionEncoder;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,17 @@ class WitnessFileTest {
         fixture.runFor(6000);
 
         assertThat(fixture.gatewayNode.getStopReason().orElseThrow()).contains("witness-", "cannot be deleted");
+    }
+
+    @Test
+    void resumesAfterOutageDuringWhichItsDiskFailed() {
+        failDiskDuringOutage();
+
+        fixture.runFor(6000);
+
+        KnownIssue.expectFailure(
+                "cannot be deleted",
+                () -> assertThat(fixture.gatewayNode.getStopReason()).isEmpty());
     }
 
     private void failDiskDuringOutage() {
