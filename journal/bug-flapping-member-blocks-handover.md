@@ -9,7 +9,8 @@ handed over, so the healthy matcher still did not serve 10 s after its restart.
 at different moments, and so restarted that time.
 
 **Fix.** A member does not count as reached for 1.5 s after a stall. Limiting the [delay for a returning member](bug-returning-member-deposes-leader.md)
-was tried first, and the seed still failed.
+was tried first, and the seed still failed. The stalled member lowers its own count for as long. Without that, a leader that had
+yielded for a stall got the leadership back, which `UnrepairedReportTest` showed.
 
 **Test.** `ElectionTest.yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly`. It was not run on real processes.
 

@@ -95,7 +95,8 @@ final class Replica {
             boolean hasStalled = peer.isDiskStalled || peer.diskStallSeenNs > nowNs - DISK_STALL_MEMORY_NS;
             memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !hasStalled ? 1 : 0;
         }
-        return memberCount;
+        // The others do not count this replica after its own stall, so it must not seem to reach more than they do.
+        return diskMonitor.hasStalledSince(nowNs - DISK_STALL_MEMORY_NS) ? Math.max(0, memberCount - 1) : memberCount;
     }
 
     /**
