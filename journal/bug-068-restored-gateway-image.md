@@ -17,11 +17,12 @@ exposes the image from then on.
 **What remains.** An image from before that first record is journaled, which is up to 0.5 s into a leaderless outage, and from
 the 250 ms before the outage. For it the old argument holds: it equals the disk after a crash with a healthy cluster, where a
 report without a record must keep its number. If the gateway dies within 250 ms after the outage, before its mark and the end
-of the outage are committed, an image reuses no number, but can repeat the last reports without 97=Y. A cancel that was
-held after the image, and whose copies are all unreachable at the next Logon, takes effect only if the broker resends it.
+of the outage are committed, an image reuses no number, but can repeat the last reports without 97=Y.
 
 **Test.** `OutageImageScenarioTest`, whose second test is expected to fail, and
 `SequenceNumberingTest.skipsLeaseAtARestartOnlyIfTheRecordsEndInAnOutage`.
 
 **Cost.** Every crash of a gateway in an outage skips the lease, also with an intact disk. A session's first report after an
-outage waits for one commit or journal write. A new field and region from cluster version 4.
+outage waits for one commit or journal write. A new field and region from cluster version 4. A copy that was unreachable at the Logon is now applied
+after such a crash, as after a lost disk, even if its notice never left. The journal is the same in both cases, and a model that tested
+the fix showed that dropping it loses a cancel that had its notice.

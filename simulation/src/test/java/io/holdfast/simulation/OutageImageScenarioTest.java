@@ -4,6 +4,7 @@ import static io.holdfast.simulation.SessionVenue.PRIMARY;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
@@ -41,6 +42,54 @@ class OutageImageScenarioTest {
         KnownIssue.expectFailure(
                 REPLY_DESCRIPTION,
                 () -> assertThat(replySeqNum).as(REPLY_DESCRIPTION).isGreaterThan(lastSeqNum));
+    }
+
+    @Test
+    void appliesALateCopyWhoseNoticeTheImageLacks() {
+        cutOffFromMatchers();
+        SimulatedDisk.Image image = venue.primary.getDisk().captureImage();
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+        venue.primary.powerOff();
+        venue.primary.getDisk().restoreImage(image);
+
+        assertThat(requestOrdStatusAfterLateCopy()).isEqualTo("4");
+    }
+
+    @Test
+    void dropsALateCopyIfTheJournalLacksBothItsNoticeAndTheOutage() {
+        venue.primary.getDisk().getFaults().hangOperations("", DiskOperation.WRITE);
+        cutOffFromMatchers();
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(2000);
+        assertThat(venue.broker.listMessages("11=C")).isEmpty();
+        venue.primary.powerOff();
+        venue.primary.getDisk().getFaults().releaseOperations();
+
+        assertThat(requestOrdStatusAfterLateCopy()).isEqualTo("0");
+    }
+
+    private void cutOffFromMatchers() {
+        for (MatcherMember matcher : venue.cluster.matchers) {
+            venue.simulator.getNetwork().partition(venue.primary, matcher.node);
+            venue.simulator.getNetwork().partition(venue.backup, matcher.node);
+        }
+        venue.runForMs(1000);
+    }
+
+    /** The backup has the only copy, and returns after the broker has gap-filled the cancel. */
+    private String requestOrdStatusAfterLateCopy() {
+        assertThat(venue.backup.getDisk().hasFile("held/gateway-0.v1")).isTrue();
+        venue.backup.kill();
+        venue.simulator.getNetwork().healAll();
+        venue.primary.start();
+        venue.runForMs(2000);
+        venue.logOn(PRIMARY);
+        venue.broker.resendMessage(3, "4", "123=Y|36=" + venue.broker.getNextSeqNum());
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        venue.endFaults();
+        venue.runForMs(2000);
+        return venue.requestOrdStatus();
     }
 
     /** Returns the last MsgSeqNum that the broker got after the image. */

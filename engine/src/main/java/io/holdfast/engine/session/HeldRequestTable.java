@@ -310,7 +310,7 @@ public final class HeldRequestTable {
         int epoch = sessions.getEpoch(sessionId);
         if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
             // An intact journal has every request whose notice was sent. The broker may give up any other.
-            if (!isVersion3Active() || sessions.mayLackHeldRequests(sessionId)) {
+            if (!isVersion3Active() || sessions.mayHaveHeldRequests(sessionId)) {
                 skipNumbers(sessionId, epoch, Long.MAX_VALUE);
             }
             // The rejects between the copies were never committed, so the broker must resend their requests.

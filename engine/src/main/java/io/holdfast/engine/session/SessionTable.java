@@ -232,14 +232,8 @@ public final class SessionTable {
 
     /** Tells whether some node may have an uncommitted held request of the session's last connection. */
     boolean mayHaveHeldRequests(int sessionId) {
-        return mayLackHeldRequests(sessionId)
-                || (rows.getValue(sessionId, CONNECTION) != CLOSED && outagePhases.mayJournalBeIncomplete(sessionId));
-    }
-
-    /** Tells whether no intact journal of the last connection was replayed, so that a late copy is still applied. */
-    boolean mayLackHeldRequests(int sessionId) {
-        boolean hasLostJournal =
-                rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getFlag(sessionId, IS_UNTRUSTED);
+        boolean hasLostJournal = rows.getValue(sessionId, CONNECTION) != CLOSED
+                && (rows.getFlag(sessionId, IS_UNTRUSTED) || outagePhases.mayJournalBeIncomplete(sessionId));
         return version.isAtLeast(ClusterVersion.V3) && (hasLostJournal || mayHaveUncommittedRecords(sessionId));
     }
 
