@@ -601,6 +601,8 @@
     <field name="roundTripNs" id="21" type="int64" sinceVersion="3"
            description="The recent time until that echo, or the age of an unanswered status if that is more"/>
     <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus"/>
+    <field name="mayHaveCancels" id="25" type="Flag" sinceVersion="4"
+           description="Its registration, a held request or the end of a connection is not committed yet"/>
   </sbe:message>
 
   <!-- A gateway repeats it to every matcher for as long as its link to another gateway stays closed. -->

@@ -231,6 +231,7 @@ public final class GatewayNode implements Agent {
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);
+        client.setMayHaveCancels(copyLinks.hasUncommittedRequests() || scheduler.hasUncommittedCloses());
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);
         workCount += scheduler.doWork(nowNs);
@@ -274,7 +275,9 @@ public final class GatewayNode implements Agent {
         NodeState state = NodeState.NO_LEADER;
         if (client.getLeaderLink() != null) {
             boolean isCold = isWarmingUp && directory.getSessionCount() >= MIN_WARM_UP_SESSION_COUNT;
-            state = client.isReady() && !isCold ? NodeState.READY : NodeState.RECOVERING;
+            state = client.isReady() && !client.isLimitedToRecords() && !isCold
+                    ? NodeState.READY
+                    : NodeState.RECOVERING;
         }
         if (state != metrics.registry.getNodeState()) {
             metrics.registry.setNodeState(state);

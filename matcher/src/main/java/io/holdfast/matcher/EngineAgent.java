@@ -246,8 +246,8 @@ final class EngineAgent implements Agent {
     @Override
     public int doWork(long nowNs) {
         liveness.advanceClock(nowNs);
-        lossGate.pollTimer(nowNs);
-        gatewayOutput.setWindowClosed(lossGate.isClosed());
+        lossGate.pollTimer(heldCopies.hasLeader(), heldCopies.isCommittingCopies(), nowNs);
+        gatewayOutput.setMaxWindowBytes(lossGate.getMaxWindowBytes());
         incidents.pollStatus(log.getStatus(), nowNs);
         int workCount = log.readEvents();
         workCount += proposer.proposeEntry(replica.getTerm());

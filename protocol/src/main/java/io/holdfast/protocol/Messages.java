@@ -42,6 +42,9 @@ public final class Messages {
 
     private static final byte EXEC_TYPE_ORDER_STATUS = 'I';
 
+    /** The windowBytes with which a gateway transmits its record stream and no other request. */
+    public static final int RECORDS_ONLY_WINDOW_BYTES = 1;
+
     private Messages() {}
 
     public static int getTemplateId(DirectBuffer buffer, int offset) {

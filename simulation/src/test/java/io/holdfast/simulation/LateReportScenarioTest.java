@@ -156,12 +156,15 @@ class LateReportScenarioTest {
         assertThat(broker.listMessages("11=late")).singleElement().asString().contains("|150=6|", "|151=0|");
     }
 
-    /** The reply waits for 2.5 s only. A request on an order that is still unknown is answered late, never wrongly. */
+    /** A repeated Logon waits for 2.5 s only. A request on an order that is still unknown is answered late, never wrongly. */
     @Test
     void sendsNoNoticeOnOrderThatIsNotLoaded() {
         addRestingOrder();
         relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID);
         broker.logOn(/* isReset= */ false);
+        simulator.runFor(3_000 * MILLISECOND_NS);
+        assertThat(hasLogonReply()).isFalse();
+        broker.tryLogOn(/* isAtBackup= */ false, broker.getNextSeqNum() - 1, "141=N");
         simulator.runFor(2_400 * MILLISECOND_NS);
         assertThat(hasLogonReply()).isFalse();
         waitUntil(this::hasLogonReply);

@@ -151,6 +151,22 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void sendsTheNoticeOfAnUnknownOrderDuringAReload() {
+        addFinishedOrders(5000);
+        cluster.matchers.forEach(matcher -> simulator
+                .getNetwork()
+                .setLinkConditions(
+                        matcher.node, primary, LinkConditions.IDEAL.withDelayNs(50 * Durations.MILLISECOND_NS)));
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+        endOutage();
+        simulator.runFor(300 * Durations.MILLISECOND_NS);
+        cutOffPrimary();
+
+        assertCancelFindsNoOrder("UNUSED");
+    }
+
+    @Test
     void describesTheOrderOfItsOutcomeAfterAMissedClose() {
         cutOffPrimary();
         closeDay();

@@ -101,6 +101,10 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         return inputPoller.pollNodes(sessionId, gatewayIndex, logonNs, nowNs);
     }
 
+    public boolean hasUncommittedRequests() {
+        return !sender.getProgress().isAllCommitted();
+    }
+
     public void doWork(long nowNs) {
         sender.doWork(hasLeader(), nowNs);
         store.doWork(nowNs);

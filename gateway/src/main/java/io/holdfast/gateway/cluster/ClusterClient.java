@@ -78,6 +78,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private boolean hasCommittedInIteration;
     private int clientEpoch;
     private int windowBytes;
+    private boolean isLimitedToRecords;
     private int activeVersion;
     private long sequenceLease;
     private long dayStartNs;
@@ -222,8 +223,17 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
     }
 
+    /** After an outage, the leader lets such a gateway's records precede all orders. */
+    public void setMayHaveCancels(boolean mayHaveCancels) {
+        matchers.setMayHaveCancels(mayHaveCancels);
+    }
+
+    public boolean isLimitedToRecords() {
+        return isLimitedToRecords;
+    }
+
     public boolean hasWindow() {
-        return inFlight.hasCapacity(windowBytes, recordSlotCount);
+        return !isLimitedToRecords() && inFlight.hasCapacity(windowBytes, recordSlotCount);
     }
 
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
@@ -383,7 +393,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             return;
         }
         leaderHeardNs = current.heardNs;
-        windowBytes = current.windowBytes;
+        isLimitedToRecords = current.windowBytes == Messages.RECORDS_ONLY_WINDOW_BYTES;
+        windowBytes = isLimitedToRecords ? windowBytes : current.windowBytes;
         sequenceLease = current.sequenceLease;
         leaderDirectoryVersion = current.directoryVersion;
         if (current.incarnation == incarnation) {

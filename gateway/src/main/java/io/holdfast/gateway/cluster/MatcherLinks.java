@@ -28,6 +28,7 @@ final class MatcherLinks {
     private final CommitWitness witness = new CommitWitness();
     private long highestLeaderTerm;
     private boolean isStatusDue;
+    private boolean mayHaveCancels = true;
     private long statusSentNs;
     private long statusIntervalNs = IDLE_STATUS_INTERVAL_NS;
     private int readCursor;
@@ -42,6 +43,10 @@ final class MatcherLinks {
 
     MatcherView getMatcher(Link link) {
         return matchers[link.getPeer().index()];
+    }
+
+    void setMayHaveCancels(boolean mayHaveCancels) {
+        this.mayHaveCancels = mayHaveCancels;
     }
 
     CommitWitness getWitness() {
@@ -157,6 +162,7 @@ final class MatcherLinks {
                     .sentTimeNs(nowNs)
                     .roundTripNs(matcher.roundTrip.getDelayNs(nowNs))
                     .intervalNs(statusIntervalNs)
+                    .mayHaveCancels(Messages.toFlag(mayHaveCancels))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());
             matcher.roundTrip.onStarted(nowNs);

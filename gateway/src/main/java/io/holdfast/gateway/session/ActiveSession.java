@@ -183,7 +183,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (logonGate.isClosed()) {
             return false;
         }
-        if (isConnected() && protocol.canSendMessage()) {
+        if (canSendReports() && protocol.canAcceptMessage()) {
             outbound.appendMoveRecord(move.reconnectTimeoutS());
         }
         return true;

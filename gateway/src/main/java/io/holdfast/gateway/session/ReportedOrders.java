@@ -152,7 +152,9 @@ final class ReportedOrders implements Fetch {
 
     /** Tells whether the cache may lack a ClOrdID of an order that is open or has finished today. */
     boolean mayLackClOrdIds(long sentReportIndex) {
-        return !hasAllOpenOrders(sentReportIndex) || cursor != 0 || orderTracker.hasEvictedTodaysOrders(cache);
+        return !hasAllOpenOrders(sentReportIndex)
+                || (cursor != 0 && !loadsOnlyAliases)
+                || orderTracker.hasEvictedTodaysOrders(cache);
     }
 
     /** Fetches the order that {@code request} names if the cache may lack it. Returns true while the response must wait for it. */

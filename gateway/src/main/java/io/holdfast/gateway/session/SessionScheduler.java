@@ -81,6 +81,10 @@ public final class SessionScheduler {
         return sessions.size() + closingPositions.size();
     }
 
+    public boolean hasUncommittedCloses() {
+        return !closingPositions.isEmpty();
+    }
+
     public boolean hasSessions() {
         return !sessions.isEmpty();
     }

@@ -42,12 +42,15 @@ final class CopyCommitter {
 
     /**
      * A copy overtakes its predecessor while its session's Logon waits, once their gateway is silent for this long.
-     * It also counts from the last commit of any node's copies of that gateway.
+     * It also counts from the last commit in any node's first pass over that gateway's copies.
      */
     private static final long HANDOVER_TIMEOUT_NS = 400_000_000L;
 
     /** A waiting Logon repeats its query every 10 ms. */
     private static final long QUERY_TIMEOUT_NS = 150_000_000L;
+
+    /** A holder that has further copies sends them within this time of a reply. */
+    private static final long FORWARD_TIMEOUT_NS = 50_000_000L;
 
     private final Engine engine;
     private final Replica replica;
@@ -66,8 +69,9 @@ final class CopyCommitter {
 
     private long leaderSinceNs;
     private long iterationNs;
+    private long replyNs = Long.MIN_VALUE;
 
-    private record PendingReply(long entryNumber, Reply reply) {}
+    private record PendingReply(long entryNumber, boolean isFirstPass, Reply reply) {}
 
     private enum Action {
         PROPOSE,
@@ -169,7 +173,9 @@ final class CopyCommitter {
             new Reply(forwardId, byteCount, deferredSessionIds, receiver).sendReply();
         } else if (proposer.appendCommand(finishBatch(batchLength), 0, batchLength)) {
             pendingReplies.add(new PendingReply(
-                    proposer.getGatheredEntryNumber(), new Reply(forwardId, byteCount, deferredSessionIds, receiver)));
+                    proposer.getGatheredEntryNumber(),
+                    previousPassAgeNs < 0,
+                    new Reply(forwardId, byteCount, deferredSessionIds, receiver)));
         } else {
             new Reply(forwardId, 0, receiver).sendReply();
         }
@@ -180,10 +186,18 @@ final class CopyCommitter {
         leaderSinceNs = replica.isLeader() ? leaderSinceNs : nowNs;
         while (!pendingReplies.isEmpty()
                 && proposer.isSettled(pendingReplies.element().entryNumber())) {
-            Reply reply = pendingReplies.remove().reply();
-            busyTimesNs.put(reply.getGatewayIndex(), nowNs);
+            PendingReply pending = pendingReplies.remove();
+            Reply reply = pending.reply();
+            if (pending.isFirstPass()) {
+                busyTimesNs.put(reply.getGatewayIndex(), nowNs);
+            }
+            replyNs = nowNs;
             reply.sendReply();
         }
+    }
+
+    boolean isCommittingCopies() {
+        return !pendingReplies.isEmpty() || replyNs > iterationNs - FORWARD_TIMEOUT_NS;
     }
 
     /** Takes note that a Logon waits for the copies of {@code gatewayIndex}. */

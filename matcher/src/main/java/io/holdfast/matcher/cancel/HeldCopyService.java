@@ -50,6 +50,10 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         store.doWork(nowNs);
     }
 
+    public boolean isCommittingCopies() {
+        return committer.isCommittingCopies();
+    }
+
     public void onLeadershipLost() {
         committer.dropReplies();
     }

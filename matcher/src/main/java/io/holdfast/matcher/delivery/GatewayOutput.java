@@ -54,9 +54,9 @@ public final class GatewayOutput implements Agent {
     }
 
     /** A gateway without a window behaves as if there were no leader. */
-    public void setWindowClosed(boolean isClosed) {
-        if (stateSender.isWindowClosed() != isClosed) {
-            stateSender.setWindowClosed(isClosed);
+    public void setMaxWindowBytes(int maxWindowBytes) {
+        if (stateSender.getMaxWindowBytes() != maxWindowBytes) {
+            stateSender.setMaxWindowBytes(maxWindowBytes);
             IntStream.range(0, gateways.length).forEach(this::onClientChanged);
         }
     }

@@ -27,7 +27,7 @@ final class StateSender {
     private final Replica replica;
     private final FairRateController fairRate;
     private int windowBytes;
-    private boolean isWindowClosed;
+    private int maxWindowBytes = Integer.MAX_VALUE;
 
     StateSender(Engine engine, Replica replica, FairRateController fairRate, int windowBytes) {
         this.fairRate = fairRate;
@@ -36,12 +36,12 @@ final class StateSender {
         this.windowBytes = windowBytes;
     }
 
-    boolean isWindowClosed() {
-        return isWindowClosed;
+    int getMaxWindowBytes() {
+        return maxWindowBytes;
     }
 
-    void setWindowClosed(boolean isClosed) {
-        isWindowClosed = isClosed;
+    void setMaxWindowBytes(int maxWindowBytes) {
+        this.maxWindowBytes = maxWindowBytes;
     }
 
     void setWindowBytes(int windowBytes) {
@@ -62,8 +62,8 @@ final class StateSender {
                 .incarnation(engine.getSessions().getClientIncarnation(gateway.clientId))
                 .lastRequestNumber(engine.getSessions().getLastRequestNumber(gateway.clientId))
                 .windowBytes(
-                        engine.getVenue().isVenueDefined() && engine.isVersionServed() && !isWindowClosed
-                                ? windowBytes
+                        engine.getVenue().isVenueDefined() && engine.isVersionServed()
+                                ? Math.min(windowBytes, maxWindowBytes)
                                 : 0)
                 .firmWorkRate(fairRate.getFirmWorkRate())
                 .directoryVersion(engine.getSessions().getDirectoryVersion())

@@ -4,6 +4,7 @@ import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -33,6 +34,7 @@ public final class GatewayLiveness {
     private long runningTimeNs;
     private long lastIterationNs;
     private long staleInputEndNs;
+    private final BitSet idsWithCancels = new BitSet();
 
     /** By gateway: the monotonic time of its last message that was not stale. */
     private final Long2LongHashMap freshInputTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
@@ -102,6 +104,10 @@ public final class GatewayLiveness {
         return clientId < reachableUntilNs.length && runningTimeNs < reachableUntilNs[clientId];
     }
 
+    boolean mayHaveCancels(int clientId) {
+        return idsWithCancels.get(clientId) && isReachable(clientId);
+    }
+
     public int countReachableGateways() {
         int gatewayCount = 0;
         for (int clientId = 0; clientId < reachableUntilNs.length; clientId++) {
@@ -114,6 +120,7 @@ public final class GatewayLiveness {
     public void recordStatus(int clientId, GatewayStatusDecoder status) {
         recordMessage(clientId);
         setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
+        idsWithCancels.set(clientId, status.mayHaveCancels() == Flag.TRUE);
         roundTripsNs[clientId] = Math.clamp(status.roundTripNs(), 0, MAX_ROUND_TRIP_NS);
         statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;
     }

@@ -1,0 +1,95 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.testsupport.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Order X must be cancelled during an outage, and sells arrive at the other gateway every 10 ms across its end. */
+class OverdueCancelScenarioTest {
+    private SessionVenue venue;
+    private LinkConditions primaryLink = LinkConditions.IDEAL.withDelayNs(5 * MILLISECOND_NS);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesTheCopyOfADeadGatewayFirst(boolean areMatchersPaused) {
+        startOutage(SessionVenue.Policy.NONE, areMatchersPaused);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+        venue.primary.kill();
+        venue.cluster.gateways.getFirst().isInService = false;
+
+        assertNoSellTrades();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void registersARestartedGatewayFirst(boolean areMatchersPaused) {
+        startOutage(SessionVenue.Policy.CANCEL_ON_DISCONNECT, areMatchersPaused);
+        venue.primary.kill();
+        venue.primary.start();
+
+        assertNoSellTrades();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesADisconnectBehindABacklogFirst(boolean areMatchersPaused) {
+        startOutage(SessionVenue.Policy.CANCEL_ON_DISCONNECT, areMatchersPaused);
+        for (int index = 0; index < 5000; index++) {
+            venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
+        }
+        venue.runForMs(2000);
+        venue.broker.closeConnection();
+
+        assertNoSellTrades();
+    }
+
+    private void startOutage(SessionVenue.Policy policy, boolean areMatchersPaused) {
+        venue = new SessionVenue(policy);
+        venue.getSeller().logOn(true);
+        venue.runForMs(100);
+        for (MatcherMember matcher : venue.cluster.matchers) {
+
+            if (areMatchersPaused) {
+                matcher.node.pause();
+            } else {
+                matcher.node.kill();
+            }
+        }
+        venue.runForMs(500);
+    }
+
+    private void assertNoSellTrades() {
+        venue.runForMs(4000);
+        for (int index = 0; index < 300; index++) {
+            venue.getSeller().sendMessage("D", "11=S" + index + "|55=SYM0|54=2|38=1|40=2|44=5|59=3");
+            venue.runForMs(10);
+            if (index == 50) {
+                venue.cluster.repairAll();
+                venue.cluster.matchers.forEach(matcher ->
+                        venue.simulator.getNetwork().setLinkConditions(venue.primary, matcher.node, primaryLink));
+            }
+        }
+
+        assertThat(venue.getSeller().listMessages("150=0")).isNotEmpty();
+        assertThat(venue.getSeller().listMessages("150=F")).as("the fills").isEmpty();
+    }
+
+    @Test
+    void appliesADisconnectBehindABacklogOfMoreThanASecondFirst() {
+        startOutage(SessionVenue.Policy.CANCEL_ON_DISCONNECT, /* areMatchersPaused= */ false);
+        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(300_000);
+        for (int index = 0; index < 5000; index++) {
+            venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
+        }
+        venue.runForMs(6000);
+        venue.broker.closeConnection();
+
+        KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
+    }
+}
