@@ -13,4 +13,4 @@ waits up to 1.3 s while the first gateway is still sending earlier copies.
 
 **Test.** `CopyHolderScenarioTest.keepsTheOrderOfCopiesThatArrivedBehindALaterOneWhileALogonWaits`.
 
-**Cost.** A field in `CommitHeldCopies`. From cluster version 4.
+**Cost.** A field in `CommitHeldCopies`. From cluster version 4; during the upgrade to it, such copies can still be reordered.

@@ -9,6 +9,8 @@ state of a replica that was ahead of the reports sent.
 
 **Fix.** It adds only ClOrdIDs of orders that the cache has, and is repeated if it had to skip a refused one.
 
-**Test.** `ReusedClOrdIdNoticeScenarioTest.reloadsNoOrderWhoseReportsAreStillToCome`.
+The checkers then showed that a cancel of an unknown order got no notice during such a load. It no longer counts as missing orders.
+
+**Tests.** `ReusedClOrdIdNoticeScenarioTest.reloadsNoOrderWhoseReportsAreStillToCome` and `sendsTheNoticeOfAnUnknownOrderDuringAReload`.
 
 **Cost.** None.

@@ -90,6 +90,13 @@ waiting Logon ends it.
 Found by reading: a full batch of copies always said that its gateway had no leader. Above 2,500 cancels a second every
 batch is full, so under overload all holders forwarded what the gateway was submitting itself.
 
+## Leads that were tried
+
+| lead | result on real processes |
+| --- | --- |
+| An invalid message crosses a drain's Logout | The valid order behind it executes. |
+| A resend of a report from just before an outage | It waits for the majority, because its number is not committed, and is then complete. |
+
 ## Wrong guesses
 
 - **A copy may raise `nextInboundSeqNum`, as the journal's does.** The journal also holds the rejects between the cancels,
