@@ -141,10 +141,10 @@ final class ClOrdIdChains {
                 && mustLeadToOrder(origClOrdId, clOrdId, report);
     }
 
-    /** A gateway writes notices and the pending status of fills from the records that were reachable at the Logon. */
+    /** A gateway writes notices and the pending status of fills from its cache. */
     private boolean mayMissRecord(int clOrdId, int requestIndex, Event report) {
         return (report.isPendingNotice() || report.getExecType() == Codes.TRADE)
-                ? records.mayMissJournal(clOrdId, report.getIndex())
+                ? records.mayMissRecordInCache(clOrdId, requestIndex, report.getIndex())
                 : records.mayMissRecord(clOrdId, requestIndex, report.getIndex());
     }
 

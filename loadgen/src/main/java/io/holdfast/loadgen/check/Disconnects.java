@@ -90,11 +90,7 @@ final class Disconnects {
             // Only a fault can keep the reply to an accepted Logon from the broker.
             return gateway.mayBeUnreachable(connection) || gateway.mayHaveFault(connection, faults);
         }
-        // Without a majority, only the gateway's journal may have the record of the Logout.
-        boolean mayMissLogout = gateway.mayLackLeader(new Interval(connection.endNs(), connection.endNs()))
-                && gateway.mayBeUnreachable(new Interval(connection.endNs(), nextLogon.endNs()));
         return !disconnect.hasMoveLogout()
-                || mayMissLogout
                 || mayLoseGateway(gateway, connection)
                 || gateway.findReconnectDeadline(connection)
                         .map(deadline -> deadline.startNs() <= nextLogon.endNs() + maxClockErrorNs)

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2IntHashMap;
 
 /**
@@ -18,6 +19,9 @@ import org.agrona.collections.Int2IntHashMap;
  * with a pending notice. All indexes are those of the session's events.
  */
 final class GatewayRecords {
+
+    /** While no node is faulty, a gateway must learn a record of another one within this time. */
+    private static final long RELOAD_TIMEOUT_NS = 1_000_000_000L;
 
     private final SessionHistory history;
     private final GatewayFaults.Lookup gateways;
@@ -108,6 +112,25 @@ final class GatewayRecords {
         int noticeIndex = noticeIndexes.get(requestIndex);
         return (faults.mayLoseDisk(getInterval(requestIndex, lastIndex)) || faults.mayBeUnreachable(readInterval))
                 && (noticeIndex != responseIndex || mayMissCopies(requestIndex, noticeIndex, readInterval));
+    }
+
+    /** Like {@link #mayMissRecord}, for a gateway that must have loaded the record before {@code firstIndex}. */
+    boolean mayMissRecordInCache(int requestIndex, int firstIndex, int lastIndex) {
+        if (!mayMissJournal(requestIndex, lastIndex)) {
+            return false;
+        }
+        int responseIndex = localResponseIndexes.get(requestIndex);
+        GatewayFaults origin = getFaultsAt(responseIndex);
+        Interval interval = getInterval(responseIndex, firstIndex);
+        return responseIndex == 0
+                || origin.mayLoseDisk(getInterval(requestIndex, lastIndex))
+                || LongStream.iterate(
+                                interval.startNs() + RELOAD_TIMEOUT_NS,
+                                endNs -> endNs < interval.endNs(),
+                                endNs -> endNs + RELOAD_TIMEOUT_NS / 4)
+                        .mapToObj(endNs -> new Interval(endNs - RELOAD_TIMEOUT_NS, endNs))
+                        .allMatch(window -> origin.mayLackLeader(window)
+                                || getFaultsAt(lastIndex).mayLackLeader(window));
     }
 
     /** Returns the largest clock error of the gateways that the session used between two events. */
