@@ -9,7 +9,7 @@ Most narrowings apply only to the simulation, which knows the time and target of
 | --- | --- | --- |
 | 1 | Lower load at the storage limit | Not rerun here; see [the fix](bug-033-refusals-fill-the-disks.md). |
 | 2 | A paced audit | Undone with the fix of the rate limit. |
-| 3 | No restore of a gateway image from an outage | Unchanged in seeds. A test that is expected to fail now shows it. |
+| 3 | No restore of a gateway image from an outage | Narrowed: an image from over 1 s into an outage is restored, which happens in 3 of 1,200 seeds. An earlier one is a known issue. |
 | 4 | Tests that required cut Parties | They run only under cluster version 3. |
 | 5 | A held cancel rejected under a cancel rate limit | Undone. |
 | 6 | A retired gateway may blame a clone | Undone. |
@@ -24,13 +24,13 @@ Most narrowings apply only to the simulation, which knows the time and target of
 
 | # | exception | state |
 | --- | --- | --- |
-| 1 | Half a lease of late responses ends the 2 s check for the run | Narrowed to one session, while its uncommitted messages reach 3/4 of the lease. For a lost connection, its unanswered requests count too. |
+| 1 | Half a lease of late responses ends the 2 s check for the run | Narrowed to one session, while its uncommitted messages reach 3/4 of the lease. For a lost connection, its unanswered requests count too if a node was faulty. |
 | 2 | Any gateway fault excuses every lost session | Narrowed to a fault of that gateway from 1 s before the connection's last message on. A move excuses only its own session. |
 | 3 | A rejected held cancel | Removed. |
 | 4 | Unsolicited cancels | Narrowed. Self-trade prevention needs a crossing order of the firm. A kill switch covers its firm, from when it is sent. A disconnect, an unreachable gateway or a close must follow the order's last accepted request. |
 | 5 | A failing or damaged gateway disk counts as lost | Narrowed by file. Only damage to the journal, or a crash with a full or failing disk, excuses a takeover. A hung disk, or damage to the identity or the witness file, excuses nothing. A full disk excuses no lost cancel. |
 | 6 | A notice without an outcome | Narrowed: no other node may have been healthy and linked for 300 ms between the notice and the loss. A notice that was first seen in a resend is never excused. That found seed 4301879, where a restarted gateway sent no copies of its journal; 793f8dda had just added that. |
-| 7 | Real runs call every node unreachable | Narrowed, also in real runs: only the first Logon after a refusal can miss it. In seeds, a matcher must find the order unless the refusal's gateway and every copy are unreachable at that request. A pending notice is held only to what was reachable at the Logon, because seed 4303919 shows that a gateway does not learn a refusal that is committed later. A real run still calls any gateway that a session left unreachable, since brokers cannot see that. |
+| 7 | Real runs call every node unreachable | Narrowed, also in real runs: only the first Logon after a refusal can miss it. In seeds, a matcher must find the order unless the refusal's gateway and every copy are unreachable at that request. So must a pending notice once no node was faulty for 1 s. Seed 4303919 showed that a gateway did not learn a refusal that was committed after a move, which e69829de fixed. A real run still calls any gateway that a session left unreachable, since brokers cannot see that. |
 | 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
 | 9 | A refusal that named an unreachable request | Kept. The interface lets the unreachable ClOrdID lead nowhere, so the request that named it has no order to lead to. |
 | 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock widens the tolerance only for its own pending notices, from the jump on. |

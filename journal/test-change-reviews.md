@@ -3,7 +3,7 @@
 A model that wrote none of these changes read them, and every other removed line of a test or checker since 0fc5799f, except
 in the scripted broker, the release recorder and the generator's field formats. It ran nothing for the review.
 A second such model read the diffs of the later changes, and ran nothing either. Of the narrowed checkers in a33a7776, it
-reviewed only the two exceptions named below.
+reviewed only the two exceptions named below. A third read the rest of that commit, and [the changes after 58902170](#changes-after-58902170).
 
 ## Not accepted
 
@@ -11,7 +11,7 @@ reviewed only the two exceptions named below.
 | --- | --- |
 | [A just-formatted disk](bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, and acdc40e3 has since fixed the bug. |
 | [Refusals at the storage limit](bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed: its test requires that valid cancels apply after the invalid ones, also through an outage. Its product code was not reviewed. |
-| `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. |
+| `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. They are since d44ca140, which skips only requests with an empty ClOrdID. |
 | [Cancel-on-disconnect after an outage](bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
 | A wrong notice for a duplicate, and none for an order that is still loading | Their entries name designs that were not built. The proofs hold only for a missed close and for evicted orders. |
 | `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. It has since been removed, and the seeds of CI pass. |
@@ -37,7 +37,29 @@ reviewed only the two exceptions named below.
 | 380=0 for a transmitted subscription | Allowed: "a request that a matcher may have seen cannot truthfully be refused". |
 | `confirm-disks` before a first start with a bare majority | Allowed: `local up` "Starts every node of `DIR/cluster.toml` that is not running", and no sentence promises a first start with fewer. `ReformatScenarioTest` changes only its set-up. `RecoveryGateTest` also asserts the wait and its reason, and its expected failure became a check that no leader is elected. The changelog has the new step. |
 | A reproduction that waits for cluster version 3 or later | Set-up only: an upgrade now activates 4 directly. |
-| `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. |
+| `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. It has [since been replaced](strict-checks.md#drains-and-retirements). |
 | `repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss`, in place of an expected failure | Less strict, and allowed: "Only after such a move, after a gateway lost its disk, or across a sequence reset can a report repeat under a new sequence number. It then carries PossResend(97)=Y and its original ExecID". "A reset waives only the resend of reports already written" limits what may be dropped. The check of 97=Y stays, and the fill's ExecID and a crash are new. The repeats were reclassified, not fixed. |
 | `RENUMBERED_END_RUN` leaves `state-layouts.txt` | No released format changes: e4be452, fbf729a and 0fc5799f lack the region `sequence-runs.notices`. |
-| [A pending status before version 4](bug-086-audit-loses-pending-status.md) cannot be restored | Right once only the archive has the day, given the entry's premise that it does not record the connection, which was not checked. While the day is retained the matchers still have the status, so for that time a fix is unbuilt, not impossible. |
+| [A pending status before version 4](bug-086-audit-pending-status.md) cannot be restored | Right once only the archive has the day, given the entry's premise that it does not record the connection, which was not checked. While the day is retained the matchers still have the status, so for that time a fix is unbuilt, not impossible. |
+
+## Changes after 58902170
+
+These were read, and not run for the review.
+
+| change | verdict |
+| --- | --- |
+| The rest of a33a7776 | Accepted: each check is as strict as before, or stricter. `LeaseUsage` excused a lost session in a healthy cluster once 48 requests were unanswered, and a move excused every session at every gateway. Both are now narrowed. A session that only asks for resends still has no time limit if another one reads slowly. |
+| `HeldCopyScenarioTest` logs on before it expects the copies behind a damaged one | Accepted. Less strict in time, but the earlier test required an overtaking that the interface allows only at a Logon. Those cancels can now wait while their orders trade. |
+| An IOC order in place of a gauge in `GatewayLossScenarioTest`; `ScriptedClient`'s timer | Accepted: it asserts the promise itself, and the timer is set-up. |
+| No Logout of a drain during an outage | Accepted: stricter, and "Sessions stay logged on, during the outage". |
+| `ChecksumGuardTest` and the matcher's `StorageBudgetTest` name cluster version 2 | Accepted: no assertion changed. The budget test therefore says nothing about the version that runs. |
+| [`audit --date` fails where it cannot know a fill's status](bug-086-audit-pending-status.md) | Accepted, given that the archive does not record the connection. The printed line can still differ from the message, and the command says which. |
+| A forced recovery stops the gateways, and their records count as lost | Accepted: the procedure empties those disks, and held cancels must still survive in the seeds. `DataLossScenarioTest` now compares the ExecIDs themselves, which is stricter. |
+| A skipped lease after a gateway stops in an outage | Accepted: the interface asks only for a Logon "numbered above everything sent before". It gives up the manual's exact numbering there. The exception is too wide, since the fault of one follower suffices. It was also too narrow for seed 5000498, whose outage outlasted its faults. |
+| `BrokerSession.isKeepAlive` | Accepted: such a SequenceReset changes nothing. No check notices one that is sent without a stall. |
+| One more repeat with 97=Y in `SequenceResetScenarioTest` | Accepted: it is across a reset, and asserted. |
+| 200 ms for writes of 15 ms in `ElectionTest` | Accepted, though looser: the old limit held for 18 of 40 seeds and is no promise. The manual's figure was corrected, not met. |
+| [An image from the start of an outage](bug-068-restored-gateway-image.md) cannot be detected | Accepted, as long as a crash with a healthy cluster must repeat no report. |
+| [A reset stands if its gateway is lost](bug-logon-interrupted-after-acceptance.md) | Accepted. |
+| The other connection must close before the reply (same entry) | Not accepted as a proof. It assumes that a move from a reachable gateway skips no lease, which the interface does not require. It is a trade-off. |
+| [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password and a lost disk. Not for a restart: the gateway could journal the attempt, so that fix is unbuilt. |
