@@ -31,6 +31,11 @@ It was not kept, for two reasons:
 of 600 s on a busy machine. There was no violation and no logout in 6.0 million rejects and 2.1 million notices. The rejects ended 45 s
 after the outage. Twelve gateways have twelve times that backlog; this was not run.
 
+**The long day.** The [lower disk estimate](restarts.md#the-disk-budget) is still not verified with five matchers. One run of `bench long-day` was
+ended by a timeout, and its files then left five more too little disk. A run at a tenth of the size, with three matchers on an overloaded
+machine, refused 4,238 orders. Its estimate was 91% of 1,600 MB and its files 66%, but it had 4.1 million reports for a nominal 3, and the
+log's spare segments do not scale.
+
 **Test.** `OutageRecoveryScenarioTest.endsRefusalsSoonAfterAnOutageWithBusyMatchers`, which is expected to fail.
 
 **Cost.** None.

@@ -11,9 +11,10 @@ or with a later request's answer, and was forgotten.
 
 **Fix.** It moves to `WaitingMassQueries` until its first report, and gets a BusinessMessageReject after 1.1 s without progress.
 Progress is a report of a mass query, or a SessionState which shows that the gateway has all of the session's reports. A
-reject at the plain deadline would bring back the refusals by a healthy cluster.
+reject at the plain deadline would bring back the refusals by a healthy cluster. A model that tested outages got them from
+the first version by pausing the gateway for 1.1 s, so the timeout now omits [the gateway's own delay](bug-104-cold-gateway-refuses-orders.md).
 
-**Test.** `MassStatusTimeoutScenarioTest`.
+**Test.** `MassStatusTimeoutScenarioTest`, and `LateResponderTest` for the pause.
 
 **Cost.** A waiting session queries the leader four times a second, or up to twenty behind a backlog. While the matchers work
 through the same session's earlier requests, the first report still has no time limit.

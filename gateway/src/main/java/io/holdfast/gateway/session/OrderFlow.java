@@ -66,6 +66,8 @@ final class OrderFlow {
     /** When the mass queries were last known to wait only for their turn or for the broker. */
     private long massQueryProgressNs;
 
+    private long massQueryProgressWaitClockNs;
+
     OrderFlow(
             LoopClock clock,
             ClusterClient client,
@@ -181,7 +183,10 @@ final class OrderFlow {
                 || message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST) {
             lastOrderSeqNum = seqNum;
         } else if (WaitingMassQueries.isMassQuery(RequestTranslator.getRequestType(message.getMsgType()))) {
-            massQueryProgressNs = hasUnansweredMassQuery() ? massQueryProgressNs : arrivalNs;
+            if (!hasUnansweredMassQuery()) {
+                massQueryProgressNs = arrivalNs;
+                massQueryProgressWaitClockNs = client.getWaitClockNs();
+            }
             lastMassQuerySeqNum = seqNum;
         }
         queue.addRequest(length, seqNum, arrivalNs, client.getWaitClockNs());
@@ -249,6 +254,7 @@ final class OrderFlow {
 
     void restartMassQueryTimeout() {
         massQueryProgressNs = clock.getNowNs();
+        massQueryProgressWaitClockNs = client.getWaitClockNs();
     }
 
     boolean needsSessionState() {
@@ -273,7 +279,9 @@ final class OrderFlow {
     }
 
     boolean isMassQueryDue() {
-        return !massQueries.isEmpty() && clock.getNowNs() - massQueryProgressNs >= RESPONSE_DEADLINE_NS;
+        return !massQueries.isEmpty()
+                && clock.getNowNs() - massQueryProgressNs >= RESPONSE_DEADLINE_NS
+                && hasWaitedForLeader(massQueryProgressWaitClockNs + MASS_QUERY_POLL_DELAY_NS);
     }
 
     /** A notice or reject needs a commit too, so it is no faster than the answer if only the gateway is slow. */
@@ -287,8 +295,11 @@ final class OrderFlow {
     }
 
     private boolean hasHeadWaitedForLeader() {
-        return client.getLeaderLink() == null
-                || client.getWaitClockNs() - queue.getHeadWaitClockNs() >= MIN_LEADER_TIME_NS;
+        return hasWaitedForLeader(queue.getHeadWaitClockNs());
+    }
+
+    private boolean hasWaitedForLeader(long startWaitClockNs) {
+        return client.getLeaderLink() == null || client.getWaitClockNs() - startWaitClockNs >= MIN_LEADER_TIME_NS;
     }
 
     /**

@@ -38,6 +38,22 @@ class LateResponderTest {
     }
 
     @Test
+    void givesTheLeaderTimeToAnswerAWaitingMassStatusAfterAGatewayPause() {
+        broker.sendMessage("AF", "584=M|585=7");
+        broker.sendOrder("Y");
+        fixture.waitForOrder(2);
+        fixture.getLeader().sendReport(3, "Y", report -> report.orderId(2).inboundSeqNum(4));
+        broker.expectMessage("11=Y|150=0");
+
+        fixture.gatewayNode.pause();
+        fixture.runFor(1500);
+        fixture.gatewayNode.resume();
+
+        broker.expectSilence(400);
+        broker.expectMessage("35=j|372=AF|380=4");
+    }
+
+    @Test
     void refusesAnOrderThatNoMatcherHasSeenAndNeverSubmitsIt() {
         fixture.loseMajority();
         broker.sendOrder("Y");
