@@ -4,6 +4,7 @@ A model that wrote none of these changes read them, and every other removed line
 in the scripted broker, the release recorder and the generator's field formats. It ran nothing for the review.
 A second such model read the diffs of the later changes, and ran nothing either. Of the narrowed checkers in a33a7776, it
 reviewed only the two exceptions named below. A third read the rest of that commit, and [the changes after 58902170](#changes-after-58902170).
+A fourth read [the third's own changes, and the last ones](#the-narrowed-checkers-and-the-last-changes).
 
 ## Not accepted
 
@@ -63,3 +64,29 @@ These were read, and not run for the review.
 | [A reset stands if its gateway is lost](bug-logon-interrupted-after-acceptance.md) | Accepted. |
 | The other connection must close before the reply (same entry) | Not accepted as a proof. It assumes that a move from a reachable gateway skips no lease, which the interface does not require. It is a trade-off. |
 | [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password and a lost disk. Not for a restart: the gateway could journal the attempt, so that fix is unbuilt. |
+
+## The narrowed checkers and the last changes
+
+This review read the checkers' diff since 58902170, and each part of a test's diff that removes a line. It ran nothing.
+The exceptions that it did not accept are no wider than at 58902170.
+
+| change | verdict |
+| --- | --- |
+| `Disconnects.mayLoseGateway` after a drain's Logout | Not accepted: the cancel fires after the timeout "and not before". In a run with any paused or cut-off gateway, any fault of the session's gateway during the connection excuses an early cancel. `DrainCrashScenarioTest` holds the crash. |
+| `Disconnects` lets a failed Logon fire cancel-on-disconnect | Accepted where a fault can have lost the reply. Not accepted where the gateway was only cut off from a matcher: a Logon "closed unanswered, changes nothing". Only scenario tests hold that case. |
+| `mayLackLeader` excuses a late cancel after a drain, and a refused ClOrdID that leads nowhere | Accepted without a majority. Not accepted for the fault of one follower, which suffices: the ClOrdID is excused only if "the only record of that refusal is on a node that is down or cut off". Seeds [do not notice](strict-checks.md#drains-and-retirements) a timeout of 90 s in place of 1 s. |
+| Liveness may need `confirm-disks` (exception 17) | Not allowed by "once a majority is back". It is the price of surviving an old disk, and one of the [limits by design](weaker-limits.md). |
+| A real run accepts either result after a drain's Logout | Accepted: the cancel "fires when the reconnect timeout passes without a Logon, and not before", and a broker does not know that timeout. The old check contradicted this. |
+| A Logon that the broker gave up needs no cancel | Accepted: it may have been "closed unanswered". The connection before it must still fire. |
+| Brokers stop failing back after the load; a retired machine's connections are reset | Accepted: both come after the faults, in seeds that had no retirement before, and no assertion or timeout changed. Only a third of the eligible seeds now retire a gateway. No seed shows that a broker which keeps failing back finishes a long resend. |
+| The model comparison skips an empty ClOrdID | Accepted: tag 11 is among each request's fields in the interface, and the gateway's dictionary requires it. The rest of the change is stricter. |
+| A skipped lease after 250 ms without a leader, within 1 s of the stop | Accepted: the Logon is "numbered above everything sent before". It trusts the gateway's own state. The clause for one follower's fault is still too wide. |
+| The other changes of `RequestChecker`, `SequenceChecker`, `TransactTimeChecker`, `GatewayRecords`, `RecordingChecker` and the disk faults | Accepted: stricter. `mayMissRecordInCache` gives a gateway 1 s to learn a refusal, which the interface does not state; before, it had no limit. |
+| Serial `BenchTest`, and four elections for stalls (changes 9 and 11) | Accepted: the first changes no assertion, and the interface limits no elections. |
+| Exceptions 9 and 19 | Accepted: a request that names a ClOrdID whose "only record" is unreachable has no order, and no current run writes format 1. |
+| A late copy is applied after a journal that ends in an outage | Accepted: "It still cancels the order that it named". The old test's case, a cancel whose notice never left, can now be applied after a status answer that showed the order open. |
+| An unanswered Logon first in `LateReportScenarioTest` | Accepted: set-up for a narrower limit, with the same checks. |
+| 10,000 orders in the test of a restricted firm's cancel fields; two sweeps in `FairnessScenarioTest` | Accepted: the smaller cases are now ordinary checks, and the larger ones show what remains. |
+| [A joined archive file](bug-078-first-export-after-upgrade.md) whose close expired nothing cannot be recognized | Accepted. |
+| [`audit` cannot know whether a number went out](bug-087-archived-audit-number.md) | Accepted for a crash at the write, and for a sealed day as long as its file never changes. Not for the test's own case, in which the broker asked for nothing: a record before each resend would decide it, so that fix is unbuilt. |
+| [`audit` cannot know a lost gateway's last messages](bug-audit-omits-responses-after-takeover.md) | Accepted for reports, and for a gateway that reached no node. In the test, the backup is reachable and stores the cancel, so it could store the notice and the reject too. That fix is unbuilt. |
