@@ -111,7 +111,10 @@ final class Disconnects {
         DisconnectReason reason = disconnect.reason();
         boolean hasOtherLogout = !disconnect.hasMoveLogout()
                 && (reason == DisconnectReason.LOGOUT_BY_VENUE || reason == DisconnectReason.LOGOUT_BY_BROKER);
-        if (deadline.isEmpty() || hasOtherLogout) {
+        // A shutdown completes a drain that is in progress, with its timeout but with another text.
+        boolean mayBeShutdown = reason == DisconnectReason.LOGOUT_BY_VENUE
+                && gateway.mayBeUnreachable(new Interval(disconnectNs, disconnectNs));
+        if (deadline.isEmpty() || (hasOtherLogout && !mayBeShutdown)) {
             return !disconnect.hasMoveLogout();
         }
         // The timeout runs in the log, so it is longer by the time for which nothing can be committed.
