@@ -97,6 +97,9 @@ batch is full, so under overload all holders forwarded what the gateway was subm
 | An invalid message crosses a drain's Logout | The valid order behind it executes. |
 | A resend of a report from just before an outage | It waits for the majority, because its number is not committed, and is then complete. |
 
+A cancel that is held across a close and committed in order uses its ClOrdID for the new day: in simulation, an order with it was refused.
+That stays, because the cancel executes on that day, and freeing the ClOrdID would let it execute twice in one day's record.
+
 ## Wrong guesses
 
 - **A copy may raise `nextInboundSeqNum`, as the journal's does.** The journal also holds the rejects between the cancels,

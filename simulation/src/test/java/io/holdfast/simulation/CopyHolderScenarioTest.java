@@ -67,17 +67,22 @@ class CopyHolderScenarioTest {
         stopMatchers();
         sendOtherCancels(12_000, MILLISECOND_NS / 3);
         holdCancel();
-        broker.sendMessage("F", "11=LATER|41=X" + BUY);
-        simulator.runFor(500 * MILLISECOND_NS);
         backup.getDisk().setExtraLatencyNs(10 * MILLISECOND_NS);
         backup.start();
+        simulator.runFor(200 * MILLISECOND_NS);
+        broker.sendMessage("F", "11=LATER|41=X" + BUY);
         simulator.runFor(10 * SECOND_NS);
         backup.getDisk().setExtraLatencyNs(0);
         broker.disconnect();
         otherBroker.disconnect();
         primary.powerOff();
 
-        cluster.matchers.forEach(matcher -> matcher.node.start());
+        backup.pause();
+        startMatchers();
+        simulator.runFor(SECOND_NS);
+        cluster.gateways.get(2).node.start();
+        simulator.runFor(2 * SECOND_NS);
+        backup.resume();
         broker.tryLogOn(true, 1, "141=Y");
         simulator.runFor(3 * SECOND_NS);
 
