@@ -15,10 +15,11 @@ in which 0fc5799f has already joined the two days stays as it is.
 
 **Cost:** None.
 
-**The joined file** shows its inner close if that expired an order: the file has the order's acknowledgement, its 150=C, and then
-further reports or a much later seal. If that close is of an earlier date in the `time_zone` of `--config`, or without that file in
+**The joined file** shows its inner close if that expired an order: the file has the order's acknowledgement, and its 150=C in the
+format of version 1. If that close is of an earlier date in the `time_zone` of `--config`, or without that file in
 any zone, `export` and `audit --date` print all rows, name its time and exit with 1 (`JoinedDayCheckTest`). They omit no row, because
-no other date has them.
+no other date has them. A first version took a late seal as evidence, and a model that tested recovery made it refuse a new
+cluster's first day.
 
 **Still open:** a joined file whose inner close expired no order. That close stored no record, and the next one overwrote its time and
 position in the state. It used up one OrderID, as other cancel barriers do. Its rows' times do not decide either, because a day with

@@ -30,7 +30,7 @@ has a report under an omitted number.
 
 - A socket write and a durable record are two steps. A gateway that crashes just before the write and one that crashes just after it
   leave the same records, so no rule is right for both. A record before each resent batch would narrow the doubt to that batch, at
-  the cost of a commit for each. It has not been tried.
+  the cost of a commit for each. It would decide the case of that test, and is not built.
 - A day is sealed a second after its close, and its file never changes. A broker that has not yet asked for a number may still ask or
   reset, and the file is the same in both cases.
 - Not kept, although a gateway knows it: a gap between two ranges that one connection resent, and the unwritten part of its last batch.

@@ -21,4 +21,6 @@ that was only paused names in its closing record the numbers that it never wrote
   one of which the broker sends an order during the partition. Once the disk is lost, the venue's state is the same in both.
 - A report leaves before its record. A gateway that dies just before the write and one that dies just after it leave the same state.
 
+In that test the backup is reachable, so copies of the responses would decide it. They are not built.
+
 `audit` still exits with 0 there. It could only fail after every crash or lost disk, whether or not anything is missing.

@@ -5,6 +5,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -26,18 +27,14 @@ final class JoinedDayCheck {
     /** A close at midnight was applied within this time, on the next date. */
     private static final long CLOSE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Unless an outage intervenes, the seal follows the expiries of a file's own close within this time. */
-    private static final long MAX_SEAL_DELAY_NS = TimeUnit.MINUTES.toNanos(1);
-
     private final ArchiveFile file;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDecoder report = new ReportDecoder();
     private long firstAcknowledgedOrderId = Long.MAX_VALUE;
 
-    // Of the expiries whose orders the file has acknowledged. Other expiries are of the close before the file.
+    // Of the expiries of version 1 whose orders the file has acknowledged. The others are of the previous close or the
+    // file's own.
     private long firstExpiryTimeNs = Long.MAX_VALUE;
-    private long lastExpiryTimeNs;
-    private boolean hasReportAfterExpiry;
 
     JoinedDayCheck(ArchiveFile file) {
         this.file = file;
@@ -58,9 +55,7 @@ final class JoinedDayCheck {
 
     /** Without a {@code timeZone}, the close counts as one of an earlier date if it is that in any zone. */
     void requireSingleDate(Supplier<Optional<ZoneId>> timeZone) {
-        boolean hasInnerClose = hasReportAfterExpiry
-                || (lastExpiryTimeNs != 0 && file.day().sealTimeNs() - lastExpiryTimeNs > MAX_SEAL_DELAY_NS);
-        if (hasInnerClose
+        if (firstExpiryTimeNs != Long.MAX_VALUE
                 && ClosedDays.toTradingDate(
                                 firstExpiryTimeNs - CLOSE_DELAY_NS,
                                 timeZone.get().orElse(ZoneOffset.MIN))
@@ -73,14 +68,11 @@ final class JoinedDayCheck {
     private void addReport(DirectBuffer message) {
         report.wrapAndApplyHeader(message, 0, header);
         if (!SealedDay.isExpiry(message, 0)) {
-            // Unlike the order of the calls, the time is the same in every pass over the file.
-            hasReportAfterExpiry |= report.transactTimeNs() > firstExpiryTimeNs;
             if (report.execType() == EXEC_TYPE_NEW) {
                 firstAcknowledgedOrderId = Math.min(firstAcknowledgedOrderId, report.orderId());
             }
-        } else if (report.orderId() >= firstAcknowledgedOrderId) {
+        } else if (report.orderId() >= firstAcknowledgedOrderId && header.version() == ClusterVersion.V1) {
             firstExpiryTimeNs = Math.min(firstExpiryTimeNs, report.transactTimeNs());
-            lastExpiryTimeNs = report.transactTimeNs();
         }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportEncoder;
@@ -16,14 +17,13 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-/** Times are hours since 1970. The file's own close is at hour 41, on the second date. */
+/** Times are hours since 1970. The file's own close is at hour 41, on the second date, and an outage delays its seal. */
 class JoinedDayCheckTest {
+    private static final int UPGRADE_HOUR = 32;
     private static final int CLOSE_HOUR = 41;
 
-    private final JoinedDayCheck check = new JoinedDayCheck(new ArchiveFile(
-            new DayId(0, TimeUnit.HOURS.toNanos(CLOSE_HOUR) + TimeUnit.SECONDS.toNanos(1)),
-            LocalDate.ofEpochDay(1),
-            0));
+    private final JoinedDayCheck check = new JoinedDayCheck(
+            new ArchiveFile(new DayId(0, TimeUnit.HOURS.toNanos(CLOSE_HOUR + 1)), LocalDate.ofEpochDay(1), 0));
     private final ItemDecoder.ItemHandler handler = check.wrapHandler((_, _) -> {});
 
     @Test
@@ -87,6 +87,9 @@ class JoinedDayCheckTest {
                 .transactTimeNs(TimeUnit.HOURS.toNanos(hour))
                 .execType((byte) execType)
                 .reason(reason);
+        new MessageHeaderEncoder()
+                .wrap(message, 0)
+                .version(hour < UPGRADE_HOUR ? ClusterVersion.V1 : ClusterVersion.V2);
         handler.onItem(message, /* isOfDay= */ true);
     }
 }
