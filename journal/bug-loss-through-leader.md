@@ -24,3 +24,9 @@ the tester's script hold.
 ## Cost
 
 A repeated command waits 10 s for a new note.
+
+## A snapshot after the restore
+
+A model that tested this fix took a snapshot on the restored disks and restarted them, and got the time of that snapshot.
+From cluster version 4 the state holds the time (`DataLossRecoveryTest.keepsTimeOfLastGatewayEntryInSnapshot`). The state
+of an earlier version has no room for it, so `docs/backup.md` says to take no snapshot of such a copy before the command.

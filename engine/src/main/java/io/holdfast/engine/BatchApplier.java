@@ -73,7 +73,7 @@ final class BatchApplier {
         if ((clientId == SessionListener.NO_CLIENT && state.version.isAtLeast(ClusterVersion.V2))
                 || state.clients.isCurrentEpoch(clientId, batch.clientEpoch())) {
             if (clientId != SessionListener.NO_CLIENT) {
-                state.venue.lastGatewayEntryTimeNs = timestampNs;
+                state.venue.setLastGatewayEntryTimeNs(timestampNs);
                 state.sessions.setClientLost(clientId, false);
             }
             int start = batch.limit() + RequestBatchDecoder.requestsHeaderLength();

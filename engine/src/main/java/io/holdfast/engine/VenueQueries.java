@@ -20,9 +20,9 @@ public final class VenueQueries {
         this.stateSource = stateSource;
     }
 
-    /** Returns 0 if no gateway's batch has been applied since the last restore of a snapshot. */
+    /** Returns 0 if no gateway's batch follows a snapshot from before cluster version 4. */
     public long getLastGatewayEntryTimeNs() {
-        return getState().venue.lastGatewayEntryTimeNs;
+        return getState().venue.getLastGatewayEntryTimeNs();
     }
 
     public int getInstrumentCount() {

@@ -33,8 +33,10 @@ final class VenueState extends LongTable {
     private final LongTable definitionRevision;
     private final LongTable configTime;
 
-    /** No snapshot holds it, so no result may depend on it. */
-    long lastGatewayEntryTimeNs;
+    private final LongTable gatewayTime;
+
+    /** Before cluster version 4 no snapshot holds it, so no result may depend on it. */
+    private long lastGatewayEntryTimeNs;
 
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
@@ -43,6 +45,18 @@ final class VenueState extends LongTable {
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
         this.definitionRevision = new LongTable(memory, "definition-revision", 1);
         this.configTime = new LongTable(memory, "venue.config-time", 1);
+        this.gatewayTime = new LongTable(memory, "venue.gateway-time", 1);
+    }
+
+    long getLastGatewayEntryTimeNs() {
+        return lastGatewayEntryTimeNs != 0 ? lastGatewayEntryTimeNs : gatewayTime.getValue(0, 0);
+    }
+
+    void setLastGatewayEntryTimeNs(long timeNs) {
+        lastGatewayEntryTimeNs = timeNs;
+        if (version.isAtLeast(ClusterVersion.V4)) {
+            gatewayTime.setValue(0, 0, timeNs);
+        }
     }
 
     long getConfigTimeNs() {

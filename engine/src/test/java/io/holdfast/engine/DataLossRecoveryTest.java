@@ -21,6 +21,18 @@ class DataLossRecoveryTest {
     }
 
     @Test
+    void keepsTimeOfLastGatewayEntryInSnapshot() {
+        fixture.addSession("F").logOn(EngineFixture.PRIMARY);
+        long expectedTimeNs = fixture.engine.getVenue().getLastGatewayEntryTimeNs();
+
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        assertThat(fixture.engine.getVenue().getLastGatewayEntryTimeNs())
+                .isPositive()
+                .isEqualTo(expectedTimeNs);
+    }
+
+    @Test
     void acceptsNoRecordOfTheLostHistory() {
         TestSession session = fixture.addSession("F");
         session.logOn(EngineFixture.PRIMARY);

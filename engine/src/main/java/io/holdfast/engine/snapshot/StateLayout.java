@@ -49,7 +49,7 @@ public final class StateLayout {
                 matching.subscriptions matching.subscriptions.buckets matching.subscriptions.overflow matching.calendar.phaseEnd
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
-                definition-revision gateways.addresses venue.config-time
+                definition-revision gateways.addresses venue.config-time venue.gateway-time
                 archive.dates matching.latestDataLossTime
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.lost-clients sessions.outage-phases sessions.provisional-logons
