@@ -1,4 +1,4 @@
-# A matcher whose disk stalled repeatedly kept a cut-off leader in office
+# A matcher whose disk stalls repeatedly keeps a cut-off leader in office (open)
 
 Found by seed 4500137 at 5cff302e.
 
@@ -8,10 +8,9 @@ handed over, so the healthy matcher still did not serve 10 s after its restart.
 **Cause.** A leader hands over once a follower has reached more members for some time without a break. Each stall changed both counts,
 at different moments, and so restarted that time.
 
-**Fix.** A member does not count as reached for 1.5 s after a stall. Limiting the [delay for a returning member](bug-returning-member-deposes-leader.md)
-was tried first, and the seed still failed. The stalled member lowers its own count for as long. Without that, a leader that had
-yielded for a stall got the leadership back, which `UnrepairedReportTest` showed.
+**What was tried.** A member did not count as reached for 1.5 s after a stall, and lowered its own count for as long. The seed passed.
+But a model that tested this on real processes found that a healthy leader then handed over to a follower whose disk had just
+stalled, in 3 to 5 of 6 stalls on a busy machine. That takes one fault and this bug two, so the change was undone. No simulation
+showed the regression. Limiting the [delay for a returning member](bug-returning-member-deposes-leader.md) did not make the seed pass.
 
-**Test.** `ElectionTest.yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly`. It was not run on real processes.
-
-**Cost.** A leader that lacks only a member whose disk has just stalled is replaced up to 1.5 s later.
+**Test.** `ElectionTest.yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly` is expected to fail.

@@ -28,3 +28,8 @@ It allowed 100 ms for replacing a leader whose writes take 15 ms longer, on one 
 A write of 15 ms exceeds the margin for less than the 5 ms that a handover waits. It counts once three of five samples, at least 50 ms apart, are slow.
 That slow median is deliberate: [a faster rule caused useless handovers](handover-rule.md). The promise is 1 s and the benchmark's target 300 ms, so
 the test's limit was wrong, and so was the manual's "about 100 ms". The test now runs both latencies on 40 seeds, with limits of 200 and 100 ms.
+
+## `RecordsTest.auditsRetiredDropCopy`
+
+It failed once at a load average of 200, on an output line that was no FIX message. By its length that was the warning that there is
+no leader, which `audit` printed after one status query. The command now waits 2 s for an election to end.

@@ -1,9 +1,11 @@
 package io.holdfast.cli.operator;
 
 import io.holdfast.cli.CommandException;
+import io.holdfast.cli.Polling;
 import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -14,13 +16,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The matcher from which an audit reads the retained days: a follower if there is one. It needs no leader. */
 public final class AuditSource {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
+
     private final OperatorClient client;
     private final NodeStatus matcher;
     private final boolean isCurrent;
 
     public AuditSource(OperatorClient client) {
         this.client = client;
-        ClusterStatus status = client.waitForMatchers();
+        ClusterStatus status = Polling.pollUntil(
+                client::waitForMatchers, sample -> sample.findLeader().isPresent(), ELECTION_TIMEOUT);
         matcher = status.findLeader()
                 .map(leader -> CurrentMatchers.selectMatcher(client::queryMatchers, leader.commitIndex()))
                 .or(() -> status.listMatchersForReading().stream().findFirst())

@@ -19,7 +19,6 @@ final class DiskMonitor {
     private long stateReadStallNs;
     private long delayNs;
     private boolean isStalled;
-    private long stallSeenNs = Long.MIN_VALUE;
 
     DiskMonitor(LogStore log, long stallTimeoutNs) {
         this.log = log;
@@ -50,7 +49,6 @@ final class DiskMonitor {
             ageNs = Math.max(ageNs, readers.get(readerIndex).measureLoadAgeNs(nowNs));
         }
         isStalled = ageNs > stallTimeoutNs;
-        stallSeenNs = isStalled ? nowNs : stallSeenNs;
         // Only a leader reads, and no order waits for that, so a read counts only once it has stalled.
         delayNs = Math.max(writeDelay.getDelayNs(nowNs), isStalled ? ageNs : 0);
     }
@@ -61,10 +59,6 @@ final class DiskMonitor {
 
     long getDelayNs() {
         return delayNs;
-    }
-
-    boolean hasStalledSince(long timeNs) {
-        return stallSeenNs > timeNs;
     }
 
     boolean isStalled() {

@@ -46,7 +46,6 @@ final class Peer {
     boolean isSnapshotDue;
     boolean isWritingSnapshot;
     boolean isDiskStalled;
-    long diskStallSeenNs = Long.MIN_VALUE;
 
     /** The last Status was sent after the Probe that was answered before it. It is 0 without a recent answer. */
     long maxStatusDelayNs;
@@ -112,7 +111,6 @@ final class Peer {
         isSnapshotDue = status.flags().isSnapshotDue();
         isWritingSnapshot = status.flags().isWritingSnapshot();
         isDiskStalled = status.flags().isDiskStalled();
-        diskStallSeenNs = isDiskStalled ? nowNs : diskStallSeenNs;
         clockOffsetNs = status.clockTimeNs() - nowNs;
         maxStatusDelayNs = probeReplyNs > nowNs - MAX_PROBE_REPLY_AGE_NS ? nowNs - answeredProbeSentNs : 0;
         agreedOffsetNs =

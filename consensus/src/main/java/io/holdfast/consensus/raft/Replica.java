@@ -12,9 +12,6 @@ import org.slf4j.LoggerFactory;
 
 /** The state that all parts of the protocol share, and its transitions. */
 final class Replica {
-    /** Repeated stalls would otherwise change the count of reached members too often for any comparison of it to last. */
-    private static final long DISK_STALL_MEMORY_NS = 1_500_000_000L;
-
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     enum State {
@@ -92,11 +89,9 @@ final class Replica {
     int countReachedMembers(long nowNs) {
         int memberCount = 0;
         for (Peer peer : peers) {
-            boolean hasStalled = peer.isDiskStalled || peer.diskStallSeenNs > nowNs - DISK_STALL_MEMORY_NS;
-            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !hasStalled ? 1 : 0;
+            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !peer.isDiskStalled ? 1 : 0;
         }
-        // The others do not count this replica after its own stall, so it must not seem to reach more than they do.
-        return diskMonitor.hasStalledSince(nowNs - DISK_STALL_MEMORY_NS) ? Math.max(0, memberCount - 1) : memberCount;
+        return memberCount;
     }
 
     /**
