@@ -33,3 +33,8 @@ the test's limit was wrong, and so was the manual's "about 100 ms". The test now
 
 It failed once at a load average of 200, on an output line that was no FIX message. By its length that was the warning that there is
 no leader, which `audit` printed after one status query. The command now waits 2 s for an election to end.
+
+## `RecordsTest` on two cores
+
+Its four methods each started a cluster at the same time, and two commands printed nothing for 60 s. They now run one after
+another, like those of the other classes that inject faults.

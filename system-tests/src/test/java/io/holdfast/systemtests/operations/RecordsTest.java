@@ -28,8 +28,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Follows docs/records.md with QuickFIX/J, beside simulated brokers on the other symbols. */
+@Execution(ExecutionMode.SAME_THREAD)
 class RecordsTest {
     private static final String SYMBOL = "OWN";
     private static final String FORMULA = "=1+1";
