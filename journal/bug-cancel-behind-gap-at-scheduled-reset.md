@@ -14,9 +14,10 @@ After its Logout the venue left such messages to the next connection's ResendReq
 ## Fix
 
 Before a scheduled reset they are queued, and handled as gap-filled when the Logout exchange ends, as for a Logon with
-141=Y: a cancel is applied, and an order is refused. A broker that drops the connection without a Logout leaves them
-unexecuted, like any request behind a gap.
+141=Y: a cancel is applied, and an order is refused. A model that tested stock FIX engines showed that a broker which closes
+the connection instead still lost them, so that now ends the exchange too.
 
 ## Test
 
-`FixSessionMoveTest.handlesRequestsBehindAGapBeforeAScheduledReset`.
+`FixSessionMoveTest.handlesRequestsBehindAGapBeforeAScheduledReset` and
+`SequenceResetScenarioTest.appliesACancelBehindAGapIfTheBrokerClosesInsteadOfAnsweringTheLogout`.

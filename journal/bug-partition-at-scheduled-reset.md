@@ -9,10 +9,11 @@ had no outcome.
 the broker had no chance to ask for a resend first.
 
 **Fix.** At a scheduled reset the gateway waits for the broker's Logout until the heartbeat timeout. On such a session, output
-counts as delivered only once the broker sends a Logout, or any message three intervals later.
+counts as delivered only once the broker sends any message three intervals later, or
+[confirms it at the Logout](bug-crossing-logout-confirms-reports.md).
 
-**Test.** `SequenceResetScenarioTest.repeatsTheUnconfirmedReportsUnlessTheLogoutOfAScheduledResetIsAnswered` and
+**Test.** `SequenceResetScenarioTest.repeatsTheUnconfirmedReportsUnlessTheTestRequestOfAScheduledResetIsAnswered` and
 `appliesACancelThatCrossesTheLogoutOfAScheduledReset`.
 
-**Cost.** If such a session ends without the broker's Logout, the reports of its last three to six intervals repeat after the
+**Cost.** If such a session ends without the broker's Logout, the reports of its last three to four intervals repeat after the
 reset, with 97=Y.

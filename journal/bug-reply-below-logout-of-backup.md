@@ -7,8 +7,9 @@ then continued the old numbers.
 
 **Cause.** Only a takeover counted such Logouts.
 
-**Fix.** The end of the journal's replay numbers the reports, and then skips past them.
+**Fix.** Any reply that follows such a Logout skips past it. A first fix did that only after a restart, and a model that tested
+it showed the same after a pause.
 
-**Test.** `SequenceRepairScenarioTest.numbersTheReplyOfARestartedGatewayAboveTheLogoutOfItsBackup`.
+**Test.** `SequenceRepairScenarioTest.numbersTheReplyOfAReturningGatewayAboveTheLogoutOfItsBackup`.
 
 **Cost.** One skipped lease in that case.

@@ -85,10 +85,15 @@ class SequenceRepairScenarioTest {
         assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
     }
 
-    @Test
-    void numbersTheReplyOfARestartedGatewayAboveTheLogoutOfItsBackup() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void numbersTheReplyOfAReturningGatewayAboveTheLogoutOfItsBackup(boolean isPaused) {
         SessionVenue venue = new SessionVenue(Policy.NONE);
-        venue.primary.powerOff();
+        if (isPaused) {
+            venue.primary.pause();
+        } else {
+            venue.primary.powerOff();
+        }
         venue.runForMs(1000);
         venue.broker.tryLogOn(BACKUP, 2, "141=N");
         int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));

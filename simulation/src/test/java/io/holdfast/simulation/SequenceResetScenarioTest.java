@@ -179,6 +179,19 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void repeatsAtAScheduledResetOnlyTheReportsThatTheBrokersLogoutMayHaveCrossed() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.runForMs(3000);
+        venue.fillOrder(1);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+
+        assertThat(venue.waitForMessage("34=2")).contains("|150=F|", "|97=Y|");
+    }
+
+    @Test
     void waivesNoPartOfAResendThatFollowsTheLogout() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=4000|40=2|44=5|59=1");
@@ -209,7 +222,7 @@ class SequenceResetScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void repeatsTheUnconfirmedReportsUnlessTheLogoutOfAScheduledResetIsAnswered(boolean isAnswered) {
+    void repeatsTheUnconfirmedReportsUnlessTheTestRequestOfAScheduledResetIsAnswered(boolean isAnswered) {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         for (int count = 0; count < 8; count++) {
             venue.runForMs(30_000);
@@ -218,9 +231,11 @@ class SequenceResetScenarioTest {
         venue.fillOrder(1);
         venue.closeDay();
         if (isAnswered) {
-            venue.broker.sendMessage("5", "58=Bye");
-            venue.runForMs(100);
+            venue.broker.sendMessage("0", "112=" + getField(venue.waitForMessage("35=1"), 112));
         }
+        venue.runForMs(3000);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
 
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");
         venue.runForMs(1000);
@@ -242,6 +257,19 @@ class SequenceResetScenarioTest {
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
         venue.broker.sendMessage("5", "58=Bye");
         venue.runForMs(100);
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+
+        assertThat(venue.waitForMessage("11=C")).contains("|150=4|");
+    }
+
+    @Test
+    void appliesACancelBehindAGapIfTheBrokerClosesInsteadOfAnsweringTheLogout() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.setNextSeqNum(4);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.closeDay();
+        venue.waitForMessage("35=5");
+
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");
 
         assertThat(venue.waitForMessage("11=C")).contains("|150=4|");

@@ -163,6 +163,9 @@ public final class LogonApplier {
                 numbering.finalizeLogon(sessionId);
                 numbering.numberAllReports(sessionId);
                 rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
+                if (!rows.getFlag(sessionId, IS_RESET_DUE)) {
+                    numbering.clearLogoutCount(sessionId);
+                }
             }
         } else if (table.version.isAtLeast(ClusterVersion.V4) && logon.reset() != Flag.TRUE) {
             if (rows.getFlag(sessionId, IS_RESET_DUE) ? rules.isReset(logon) : rules.skipsLease(clientId, logon)) {

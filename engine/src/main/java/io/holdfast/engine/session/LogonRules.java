@@ -69,8 +69,11 @@ final class LogonRules {
         if (isReset(logon)) {
             return logon.reset() == Flag.TRUE ? 1 : 1 + logoutCount;
         }
+        // The Logout of a refused Logon at another gateway was numbered above the lease.
+        boolean hasLogoutAboveLease =
+                logoutCount > 0 && continuesNumbering(logon) && !rows.getFlag(logon.sessionId(), IS_RESET_DUE);
         return table.getNextOutboundSeqNum(logon.sessionId())
-                + (skipsLease(clientId, logon) ? sequenceLease + logoutCount : 0);
+                + (hasLogoutAboveLease || skipsLease(clientId, logon) ? sequenceLease + logoutCount : 0);
     }
 
     boolean isReset(LogonDecoder logon) {

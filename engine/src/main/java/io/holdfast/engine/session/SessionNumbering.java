@@ -307,23 +307,12 @@ public final class SessionNumbering {
         rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
     }
 
-    /**
-     * A journal that ends in an outage may be an image, after which the gateway sent further local messages. And the Logout of a
-     * Logon that was refused before the replay has a number above the lease.
-     */
+    /** A journal that ends in an outage may be an image, after which the gateway sent further local messages. */
     private void skipUnrecordedNumbers(int sessionId, long sequenceLease) {
-        boolean isInOutage = table.outagePhases.isInOutage(sessionId);
-        long logoutCount = rows.getFlag(sessionId, IS_RESET_DUE) ? 0 : table.logoutCounts.getValue(sessionId, 0);
-        if (!isInOutage && logoutCount == 0) {
-            return;
-        }
-        if (isInOutage) {
+        if (table.outagePhases.isInOutage(sessionId)) {
             table.outagePhases.markLeaseSkipped(sessionId);
-        } else {
-            numberAllReports(sessionId);
+            rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease);
         }
-        rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease + logoutCount);
-        table.logoutCounts.addValue(sessionId, 0, -logoutCount);
     }
 
     private void completeDeferredReset(int sessionId) {

@@ -209,6 +209,13 @@ public final class FixSession {
         logOutForMove(text, maxWaitNs);
     }
 
+    /** Must be called as the connection ends. */
+    public void skipGapsIfResetDue() {
+        if (isResetDue && acceptsRequestsAfterLogout) {
+            skipGaps();
+        }
+    }
+
     /** Completes a logout or a reset that waited for answers. Returns true while it still waits. */
     public boolean continueEnding(long nowNs) {
         if (state != State.ENDING || host.hasUnansweredRequests()) {
@@ -222,6 +229,10 @@ public final class FixSession {
             state = State.ENDED;
             host.restartSession(resetLogon, resetLogonBytes);
             return false;
+        }
+        if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {
+            // Its answer confirms the output that the reset will waive.
+            messages.sendTestRequest();
         }
         messages.sendLogout(logoutText);
         if (endReason == DisconnectReason.LOGOUT_BY_BROKER) {
@@ -545,9 +556,7 @@ public final class FixSession {
     }
 
     private void endSession() {
-        if (isResetDue && acceptsRequestsAfterLogout) {
-            skipGaps();
-        }
+        skipGapsIfResetDue();
         state = State.ENDED;
         host.disconnect(endReason, true);
     }

@@ -64,7 +64,7 @@ class FixSessionMoveTest {
         Transcript.startLoggedOn()
                 .receiveOrder(3, "")
                 .logOutForReset()
-                .expectOutput("35=2|34=2|7=2|16=0|", "35=5|34=3|58=Reset|")
+                .expectOutput("35=2|34=2|7=2|16=0|", "35=1|34=3|112=3|", "35=5|34=4|58=Reset|")
                 .receiveMessage("35=4|34=2|43=Y|123=Y|36=3|")
                 .receiveOrder(5, "")
                 .receiveMessage("35=5|34=6|")

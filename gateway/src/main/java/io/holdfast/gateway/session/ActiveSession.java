@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
 import io.holdfast.fix.session.LogonRequest;
@@ -396,11 +397,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     public void onMessage(FixMessage message, int offset, int length) {
         if (message.getMsgType() != MsgTypes.LOGOUT) {
             delivery.onBrokerMessage(clock.getNowNs());
-        } else {
-            delivery.onBrokerLogout();
+        } else if (!outbound.hasSentLogout()) {
+            delivery.onBrokerLogout(clock.getNowNs());
         }
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
             delivery.onResendRequest();
+        } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
+            delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID), clock.getNowNs());
         }
         admission.onMessage(length, clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
@@ -434,6 +437,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onClosedByBroker() {
+        if (isConnected()) {
+            protocol.skipGapsIfResetDue();
+        }
         DisconnectReason reason =
                 admission.isFlooding() ? DisconnectReason.FLOODING : DisconnectReason.CLOSED_BY_BROKER;
         disconnect(closeReason == null ? reason : closeReason, false);

@@ -1,38 +1,39 @@
 package io.holdfast.gateway.session;
 
+import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
-/**
- * Makes a delivery frontier lag behind the socket. A broker's engine disconnects if it receives nothing, so a message that it
- * sends after that timeout confirms what was written before.
- */
+/** Makes a delivery frontier lag behind the socket, until the broker's messages show what it has read. */
 final class DeliveryConfirmation {
+    private record Sample(long position, long timeNs) {}
+
     private final LongSupplier writtenPosition;
-    private long delayNs;
-    private long candidatePosition;
-    private long confirmationTimeNs = Long.MIN_VALUE;
+    private final boolean isRequired;
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
+    private long sampledPosition;
     private long confirmedPosition;
 
-    /** With a {@code delayNs} of 0, all that is written counts as confirmed. */
-    DeliveryConfirmation(LongSupplier writtenPosition, long delayNs) {
+    /** Without {@code isRequired}, all that is written counts as confirmed. */
+    DeliveryConfirmation(LongSupplier writtenPosition, boolean isRequired) {
         this.writtenPosition = writtenPosition;
-        this.delayNs = delayNs;
+        this.isRequired = isRequired;
     }
 
     long getPosition() {
-        return delayNs == 0 ? writtenPosition.getAsLong() : confirmedPosition;
+        return isRequired ? confirmedPosition : writtenPosition.getAsLong();
     }
 
-    void onBrokerMessage(long nowNs) {
-        if (delayNs != 0 && nowNs >= confirmationTimeNs) {
-            confirmedPosition = candidatePosition;
-            candidatePosition = writtenPosition.getAsLong();
-            confirmationTimeNs = nowNs + delayNs;
+    void addSample(long nowNs) {
+        if (isRequired && writtenPosition.getAsLong() != sampledPosition) {
+            sampledPosition = writtenPosition.getAsLong();
+            samples.add(new Sample(sampledPosition, nowNs));
         }
     }
 
-    /** A broker that exchanges Logouts reads all that precedes the venue's. */
-    void onBrokerLogout() {
-        delayNs = 0;
+    /** The broker has read what was written until {@code timeNs}. */
+    void confirmSamples(long timeNs) {
+        while (!samples.isEmpty() && timeNs - samples.element().timeNs() >= 0) {
+            confirmedPosition = samples.remove().position();
+        }
     }
 }

@@ -6,6 +6,10 @@ package io.holdfast.gateway.session;
  * has written them or NextExpectedMsgSeqNum(789) has confirmed them.
  */
 final class DeliveryTracker {
+    /** An engine may send a Logout and close without reading what is on its way. */
+    private static final long LOGOUT_CONFIRMATION_DELAY_NS = 2_000_000_000L;
+
+    private final long confirmationDelayNs;
     private final long grantedReportIndex;
     private final long replySeqNum;
     private final DeliveryConfirmation reportConfirmation;
@@ -29,10 +33,11 @@ final class DeliveryTracker {
     /** The broker's last ResendRequest has not been served up to the reply, so its engine may only have queued what follows that. */
     private boolean isBrokerRecovering;
 
-    /** See {@link DeliveryConfirmation} for {@code confirmationDelayNs}. */
+    /** {@code confirmationDelayNs} exceeds the silence after which the broker disconnects. With 0, writing a message delivers it. */
     DeliveryTracker(LogonGrant grant, long confirmationDelayNs) {
-        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex, confirmationDelayNs);
-        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum, confirmationDelayNs);
+        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex, confirmationDelayNs > 0);
+        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum, confirmationDelayNs > 0);
+        this.confirmationDelayNs = confirmationDelayNs;
         grantedReportIndex = grant.deliveredReportIndex();
         replySeqNum = grant.replySeqNum();
         recoveredReportIndex = grantedReportIndex;
@@ -78,18 +83,30 @@ final class DeliveryTracker {
     /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */
     void onBrokerMessage(long nowNs) {
         hasBrokerResponded = true;
-        reportConfirmation.onBrokerMessage(nowNs);
-        seqNumConfirmation.onBrokerMessage(nowNs);
+        confirmOutput(nowNs - confirmationDelayNs);
+    }
+
+    /** An engine answers in sequence, so it has read all before the venue's TestRequest with {@code testRequestSeqNum}. */
+    void onTestResponse(long testRequestSeqNum, long nowNs) {
+        if (testRequestSeqNum > writtenSeqNum) {
+            sampleOutput(nowNs);
+            confirmOutput(nowNs);
+        }
+    }
+
+    void sampleOutput(long nowNs) {
+        reportConfirmation.addSample(nowNs);
+        seqNumConfirmation.addSample(nowNs);
     }
 
     void onResendRequest() {
         isBrokerRecovering = true;
     }
 
-    void onBrokerLogout() {
+    /** Not for a Logout behind the venue's, which is no answer if the broker has skipped the TestRequest before that. */
+    void onBrokerLogout(long nowNs) {
         if (!isBrokerRecovering) {
-            reportConfirmation.onBrokerLogout();
-            seqNumConfirmation.onBrokerLogout();
+            confirmOutput(nowNs - LOGOUT_CONFIRMATION_DELAY_NS);
         }
     }
 
@@ -132,6 +149,11 @@ final class DeliveryTracker {
         if (resentEndSeqNum >= gapEndSeqNum) {
             gapEndSeqNum = Math.min(gapEndSeqNum, resentBeginSeqNum);
         }
+    }
+
+    private void confirmOutput(long timeNs) {
+        reportConfirmation.confirmSamples(timeNs);
+        seqNumConfirmation.confirmSamples(timeNs);
     }
 
     private long getContiguousReportIndex() {
