@@ -19,7 +19,7 @@ the 250 ms before the outage. For it the old argument holds: it equals the disk 
 report without a record must keep its number. If the gateway dies within 250 ms after the outage, before its mark and the end
 of the outage are committed, an image reuses no number, but can repeat the last reports without 97=Y.
 
-**Test.** `OutageImageScenarioTest`, whose second test is expected to fail, and
+**Test.** `OutageImageScenarioTest`, whose tests of those two cases are expected to fail, and
 `SequenceNumberingTest.skipsLeaseAtARestartOnlyIfTheRecordsEndInAnOutage`.
 
 **Cost.** Every crash of a gateway in an outage skips the lease, also with an intact disk. A session's first report after an

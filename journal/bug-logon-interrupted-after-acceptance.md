@@ -19,7 +19,8 @@ with 34=2 and 789=2. The venue must keep the old numbering for one and the new f
 numbers do not help, because a gateway that is cut off may exchange any number of messages after its reply. Undoing a reset that
 the broker saw would resend wrong messages, so in doubt it stands, as if the reply had been lost in the network.
 
-**Why the other connection must close first.** A move from a reachable gateway skips no lease, so the reply takes the next
+**Why the other connection closes first.** This is a trade-off: skipping the lease in every move would avoid it, but 429 moves would
+then exhaust a 32-bit MsgSeqNum. A move from a reachable gateway skips no lease, so the reply takes the next
 number, and the old gateway must have promised to use none. If it is cut off after that promise, it cannot learn whether the
 reply was written. Sending could reuse a number, and staying silent breaks the 2 s of every response. So it must close. Asking
 for the promise is already the last step before the acceptance, after every check of the Logon.

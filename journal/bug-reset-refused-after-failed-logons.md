@@ -12,7 +12,8 @@ numbers, and the state machine judges the series by that number, if it was sent 
 
 **What remains.** The series is unknown if every gateway that saw its start has restarted, or could not authenticate it. The
 venue then has the same input from both brokers. Resetting one that has missed the reset loses fills and repeats its old mass
-cancels, and continuing the old numbers skips the orders that the other has queued. So it still refuses.
+cancels, and continuing the old numbers skips the orders that the other has queued. So it still refuses. Journaling the
+series would cover a restart; that was not built.
 
 **Test.** `SequenceRepairScenarioTest.acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber`, whose case with a
 restart is expected to fail, and `takesNoFailedLogonOfTheOldNumbersForAScheduledReset`.

@@ -7,11 +7,12 @@ closed the day, and five reports got ExecIDs that brokers had for other orders.
 
 **Cause.** Such a leader cannot tell its disks from current ones, and `RecordDataLoss` raises only later IDs.
 
-**Fix.** A matcher that has heard no gateway and no operator's command since it started runs no background step, reports no lost
-gateway and commits no held copy, unless a loss is recorded. Without a gateway nothing can trade meanwhile. A first fix
-missed the Ticks of the calendar and of the close schedule, which a model that tested it found.
+**Fix.** A matcher that has heard no gateway since it started runs no background step, reports no lost gateway and commits no held
+copy, unless an operator closes the day, cancels, purges or resumes. Without a gateway nothing can trade meanwhile. Models that tested a
+first fix found that the Ticks of the calendar, any operator command, and the suspension of an earlier recovery still caused reports.
 
 **Test.** `DataLossScenarioTest.issuesNoExecIdBeforeALeaderOfRestoredDisksHasRecordedTheLoss` and
-`expiresNoOrderAtTheEndOfTheTradingHoursBeforeAGatewayHasStarted`.
+`expiresNoOrderAtTheEndOfTheTradingHoursBeforeAGatewayHasStarted` and
+`reportsNoCancelBeforeAGatewayHasStartedAlthoughAnEarlierLossSuspendsTrading`.
 
-**Cost.** After a start of the matchers alone, a scheduled close, its expiries and the day's archive, wait for the first gateway or command.
+**Cost.** After a start of the matchers alone, a scheduled close, its expiries and the day's archive, wait for the first gateway or such a command.

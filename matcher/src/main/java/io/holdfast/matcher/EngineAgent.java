@@ -282,9 +282,7 @@ final class EngineAgent implements Agent {
 
     /** Restored disks can elect a leader, which must issue no ExecID before the operator has recorded their loss. */
     private boolean mayCauseReports() {
-        return liveness.hasHeardGateway()
-                || operators.hasReceivedCommand()
-                || engine.getVenue().getDataLossTimeNs() != 0;
+        return liveness.hasHeardGateway() || operators.hasReceivedSweepCommand();
     }
 
     /** Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile. */

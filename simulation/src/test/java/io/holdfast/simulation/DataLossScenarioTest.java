@@ -92,6 +92,23 @@ class DataLossScenarioTest {
     }
 
     @Test
+    void reportsNoCancelBeforeAGatewayHasStartedAlthoughAnEarlierLossSuspendsTrading() {
+        SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
+        venue.cluster.members.forEach(member -> member.node.powerOff());
+        venue.cluster.matchers.forEach(ClusterMember::startIfStopped);
+        venue.runForMs(2000);
+        MatcherMember leader = venue.cluster.findLeader().orElseThrow();
+
+        leader.node.execute(() -> leader.getLog().recordDataLoss(0));
+        venue.runForMs(2000);
+
+        assertThat(leader.getGauge("resting_orders")).isOne();
+        venue.endFaults();
+        venue.runForMs(100);
+        assertThat(leader.getGauge("resting_orders")).isZero();
+    }
+
+    @Test
     void issuesNoExecIdBeforeALeaderOfRestoredDisksHasRecordedTheLoss() {
         SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
         venue.runForMs(100);
@@ -107,6 +124,8 @@ class DataLossScenarioTest {
         images.forEach(SimulatedDisk::restoreImage);
         venue.cluster.forgetAppliedEntries();
         venue.cluster.matchers.forEach(ClusterMember::startIfStopped);
+        venue.runForMs(2000);
+        venue.haltInstrument();
         venue.runForMs(15_000);
 
         MatcherMember leader = venue.cluster.findLeader().orElseThrow();

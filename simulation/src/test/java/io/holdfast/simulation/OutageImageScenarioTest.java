@@ -45,6 +45,24 @@ class OutageImageScenarioTest {
     }
 
     @Test
+    void marksAReportAsARepeatIfItWasSentAfterTheImageWithoutAnyCommit() {
+        venue.cluster.matchers.forEach(
+                matcher -> venue.simulator.getNetwork().blockDirection(venue.primary, matcher.node));
+        venue.runForMs(1600);
+        SimulatedDisk.Image image = venue.primary.getDisk().captureImage();
+        venue.fillOrder(1);
+        venue.waitForMessage("150=F");
+        venue.primary.powerOff();
+        venue.primary.getDisk().restoreImage(image);
+        venue.endFaults();
+
+        venue.broker.tryLogOn(PRIMARY, 3, "789=4");
+
+        String repeat = venue.waitForMessage("150=F");
+        KnownIssue.expectFailure("|97=Y|", () -> assertThat(repeat).contains("|97=Y|"));
+    }
+
+    @Test
     void appliesALateCopyWhoseNoticeTheImageLacks() {
         cutOffFromMatchers();
         SimulatedDisk.Image image = venue.primary.getDisk().captureImage();

@@ -87,7 +87,8 @@ public final class SessionNumbering {
     public boolean admitRequest(int clientId, int sessionId, int epoch, long inboundSeqNum) {
         if (!isCurrentOwner(clientId, sessionId, epoch)
                 || inboundSeqNum < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)
-                || inboundSeqNum > MAX_SEQ_NUM) {
+                || inboundSeqNum > MAX_SEQ_NUM
+                || isEndedByDataLoss(sessionId)) {
             return false;
         }
         rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, inboundSeqNum + 1);

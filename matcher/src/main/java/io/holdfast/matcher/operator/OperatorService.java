@@ -12,7 +12,9 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
+import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
@@ -30,10 +32,12 @@ import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
+import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
@@ -97,7 +101,7 @@ public final class OperatorService implements LinkHandler {
     private final ArchiveRequests archiveRequests;
     private final BackupRequests backupRequests;
     private IntConsumer retirementListener = _ -> {};
-    private boolean hasReceivedCommand;
+    private boolean hasReceivedSweepCommand;
 
     public OperatorService(
             Engine engine,
@@ -129,9 +133,9 @@ public final class OperatorService implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {}
 
-    /** Tells whether an operator has sent this process a command for the log. */
-    public boolean hasReceivedCommand() {
-        return hasReceivedCommand;
+    /** Tells whether an operator has sent this process a command that needs background steps. */
+    public boolean hasReceivedSweepCommand() {
+        return hasReceivedSweepCommand;
     }
 
     @Override
@@ -143,7 +147,6 @@ public final class OperatorService implements LinkHandler {
         switch (templateId) {
             case QueryNodeDecoder.TEMPLATE_ID -> status.sendStatus(link);
             case OperatorCommandDecoder.TEMPLATE_ID -> {
-                hasReceivedCommand = true;
                 return submitCommand(link, buffer, offset, length);
             }
             case CheckDefinitionsDecoder.TEMPLATE_ID -> {
@@ -279,10 +282,22 @@ public final class OperatorService implements LinkHandler {
             return true;
         }
         if (replica.isLeader()) {
+            hasReceivedSweepCommand |= isSweepCommand(buffer);
             return pendingCommands.submitCommand(link, operatorCommand, replica.getTerm());
         }
         OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_LEADER);
         return true;
+    }
+
+    private boolean isSweepCommand(DirectBuffer buffer) {
+        int payloadOffset = operatorCommand.limit() + OperatorCommandDecoder.payloadHeaderLength();
+        return switch (Messages.getTemplateId(buffer, payloadOffset)) {
+            case CloseDayDecoder.TEMPLATE_ID,
+                    CancelFirmOrdersDecoder.TEMPLATE_ID,
+                    PurgeFirmReportsDecoder.TEMPLATE_ID,
+                    ResumeTradingDecoder.TEMPLATE_ID -> true;
+            default -> false;
+        };
     }
 
     /** The command of an earlier release would clear the fields that it does not know, and checks no revision. */

@@ -271,6 +271,7 @@ class BrokerCasesTest {
             for (int count = 0; count < 600; count++) {
                 client.expectMessage("150=C");
             }
+            client.expectMessage("35=1");
             client.expectMessage("35=5");
         }
     }

@@ -94,6 +94,7 @@ class SessionMoveTest {
 
             for (FixClient client : List.of(broker, dropCopy)) {
                 IntStream.range(0, orderCount).forEach(_ -> client.expectMessage("150=C"));
+                client.expectMessage("35=1");
                 client.expectMessage("35=5");
             }
         }

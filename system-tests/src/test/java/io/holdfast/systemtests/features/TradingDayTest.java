@@ -5,6 +5,7 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.cli.Polling;
 import io.holdfast.cli.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -14,6 +15,7 @@ import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -60,6 +62,10 @@ class TradingDayTest {
                 FixClient continuing = cluster.logOnNewSession(0)) {
             for (FixClient broker : List.of(resetting, continuing)) {
                 broker.expectResponse(formatBuy("DAY", symbol, 10, "5"), "150=0");
+                // A Logout confirms only what was written 2 s earlier.
+                Polling.sleepFor(Duration.ofSeconds(1));
+                broker.expectResponse("35=2|7=2|16=2", "34=2|43=Y");
+                Polling.sleepFor(Duration.ofSeconds(3));
                 broker.logOut();
                 cluster.waitUntilLoggedOut(broker.getSession());
             }
@@ -86,7 +92,11 @@ class TradingDayTest {
 
             ReceivedMessage message = broker.receiveMessage().orElseThrow();
             boolean isExpiryReported = message.hasFields("150=C");
-            (isExpiryReported ? broker.receiveMessage().orElseThrow() : message).assertFields("35=5");
+            ReceivedMessage testRequest =
+                    isExpiryReported ? broker.receiveMessage().orElseThrow() : message;
+            testRequest.assertFields("35=1");
+            broker.expectMessage("35=5");
+            broker.sendMessage("35=0|112=" + testRequest.getValue(112));
             broker.sendMessage("35=5");
             broker.expectDisconnect();
             broker.setNextSeqNum(1);

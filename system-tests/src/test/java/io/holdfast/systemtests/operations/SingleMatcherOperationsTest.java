@@ -97,6 +97,7 @@ class SingleMatcherOperationsTest {
                 nodes.resumeNode(GATEWAY);
             }
 
+            broker.expectMessage("35=1");
             broker.expectMessage("35=5");
         }
     }
