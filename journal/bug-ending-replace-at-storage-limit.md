@@ -1,4 +1,4 @@
-# At the storage limit, a replace could not end its order
+# At the storage limit, a replace could not end its order (partly open)
 
 Found by a model that tested with broker engines.
 
@@ -9,6 +9,11 @@ Found by a model that tested with broker engines.
 **Fix.** A replace whose quantity is at most its open order's reported CumQty is stored, within an allowance of 1,000 for each
 session and restriction. The matchers cannot waive the refusal instead, because a gateway answers it with 380=4 when it is late.
 
-**Test.** `StorageLimitScenarioTest.acceptsAReplaceThatEndsItsOrderBeyondTheAllowance`.
+A model that tested recovery then got refusals with OrderID alone, behind an unanswered replace, and with a fill under way. The first
+now takes the allowance, whatever its quantity. The other two remain: with a second allowance for every replace that might end its order,
+a flood of replaces got other firms' orders refused in `FirmFloodScenarioTest`.
 
-**Cost.** Those answers. Beyond them, or without OrigClOrdID, the replace gets a true refusal, and a cancel ends the order.
+**Test.** `StorageLimitScenarioTest.acceptsAReplaceThatEndsItsOrderBeyondTheAllowance`.
+`acceptsAnEndingReplaceThatNamesAnUnansweredReplace` is expected to fail.
+
+**Cost.** Those answers. Beyond them, the replace gets a true refusal, and a cancel ends the order.

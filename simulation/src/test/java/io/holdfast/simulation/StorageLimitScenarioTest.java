@@ -275,16 +275,27 @@ class StorageLimitScenarioTest {
                         outcome -> assertThat(outcome).contains("|150=4|", "|11=A0|"));
     }
 
-    @Test
-    void acceptsAReplaceThatEndsItsOrderBeyondTheAllowance() {
-        venue.exchangeMessage(heavy, formatOrder("A0"));
-        venue.exchangeMessage(venue.logOn(1), "D|11=SELL|55=SYM0|54=2|38=4|40=2|44=5");
-        venue.receiveMessages(heavy, 1);
-        floodUntilRefusalsAreUnstored();
+    @ParameterizedTest
+    @ValueSource(strings = {"41=A0", "37=1"})
+    void acceptsAReplaceThatEndsItsOrderBeyondTheAllowance(String orderField) {
+        fillOrderPartlyAndFlood();
+        String replace = formatReplace("END", "A0").replace("38=20", "38=4").replace("41=A0", orderField);
 
-        String answer = venue.exchangeMessage(heavy, formatReplace("END", "A0").replace("38=20", "38=4"));
+        String answer = venue.exchangeMessages(heavy, 2, List.of(formatReplace("REFUSED", "A0"), replace)::get)
+                .getLast();
 
         assertThat(answer).contains("|150=5|", "|39=2|");
+    }
+
+    @Test
+    void acceptsAnEndingReplaceThatNamesAnUnansweredReplace() {
+        fillOrderPartlyAndFlood();
+        List<String> replaces =
+                List.of(formatReplace("R", "A0"), formatReplace("END", "R").replace("38=20", "38=4"));
+
+        String answer = venue.exchangeMessages(heavy, 2, replaces::get).getLast();
+
+        KnownIssue.expectFailure("storage limit", () -> assertThat(answer).contains("|150=5|"));
     }
 
     @Test
@@ -499,6 +510,13 @@ class StorageLimitScenarioTest {
                                     ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
                                     : formatReplace(allocateId(), "A0")));
         }
+    }
+
+    private void fillOrderPartlyAndFlood() {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        venue.exchangeMessage(venue.logOn(1), "D|11=SELL|55=SYM0|54=2|38=4|40=2|44=5");
+        venue.receiveMessages(heavy, 1);
+        floodUntilRefusalsAreUnstored();
     }
 
     private void assertOtherFirmTrades() {

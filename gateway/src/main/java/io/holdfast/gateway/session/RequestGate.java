@@ -137,7 +137,7 @@ record RequestGate(
         }
         if (!admission.isStorageCritical()
                 || client.getActiveVersion() < ClusterVersion.V4
-                || (endsOpenOrder(message) && admission.tryAdmitEndingReplace())) {
+                || (mayEndOrder(message) && admission.tryAdmitEndingReplace())) {
             return refusal;
         }
         if (mayCancelOrder(message)) {
@@ -176,7 +176,10 @@ record RequestGate(
                 || !orders.hasAllOpenOrders(outbound.getReportIndex());
     }
 
-    private boolean endsOpenOrder(FixMessage replace) {
+    private boolean mayEndOrder(FixMessage replace) {
+        if (replace.getLength(Tags.ORIG_CL_ORD_ID) == 0) {
+            return true;
+        }
         OrderState order = new OrderState();
         return orders.getCache().findOrder(computeKey(replace, Tags.ORIG_CL_ORD_ID), order)
                 && order.leavesQuantity > 0
