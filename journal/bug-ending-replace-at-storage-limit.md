@@ -11,7 +11,7 @@ session and restriction. The matchers cannot waive the refusal instead, because 
 
 A model that tested recovery then got refusals with OrderID alone, behind an unanswered replace, and with a fill under way. The first
 now takes the allowance, whatever its quantity. The other two remain: with a second allowance for every replace that might end its order,
-a flood of replaces got other firms' orders refused in `FirmFloodScenarioTest`.
+`boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime` still saw stored refusals after 30 rounds.
 
 **Test.** `StorageLimitScenarioTest.acceptsAReplaceThatEndsItsOrderBeyondTheAllowance`.
 `acceptsAnEndingReplaceThatNamesAnUnansweredReplace` is expected to fail.
