@@ -146,8 +146,11 @@ final class GatewayRecords {
     boolean mayMissCopiesAtLogon(int requestIndex, int outcomeIndex) {
         int noticeIndex = noticeIndexes.get(requestIndex);
         if (noticeIndex == 0) {
-            // The gateway may have failed after its journal write, and before it sent any copy.
-            return mayMissJournal(requestIndex, outcomeIndex);
+            // The gateway may have failed between its journal write and its copies, in either order.
+            return mayMissJournal(requestIndex, outcomeIndex)
+                    || (!isOneConnection(requestIndex, outcomeIndex)
+                            && getFaultsAt(requestIndex).mayBeUnreachable(getInterval(requestIndex, outcomeIndex))
+                            && history.getEvent(requestIndex, event).hasFlag(Event.GAP_FILLED));
         }
         // The venue may have accepted a Logon whose reply never arrived, so each attempt counts.
         Integer connectIndex = addressesByConnectIndex.higherKey(noticeIndex);

@@ -109,7 +109,9 @@ final class RequestChecker {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
             if (type == EventType.CANCEL) {
                 findings.addViolation(ViolationKind.FALSE_BUSINESS_REJECT, response, "gives up on " + request);
-            } else if (request.getIndex() < lastAnsweredIndex && !mayFollowLaterOutcomes(response)) {
+            } else if (type != EventType.MASS_STATUS
+                    && request.getIndex() < lastAnsweredIndex
+                    && !mayFollowLaterOutcomes(response)) {
                 findings.addViolation(
                         ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
             }
