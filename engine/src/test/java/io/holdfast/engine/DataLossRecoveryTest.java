@@ -62,6 +62,19 @@ class DataLossRecoveryTest {
     }
 
     @Test
+    void appliesNoJournaledRequestAheadOfThoseWithIgnoredResponses() {
+        TestSession session = fixture.addSession("F");
+        session.logOn(EngineFixture.PRIMARY);
+        session.sendOrders(1);
+
+        recordLoss(100);
+        fixture.restartClient(EngineFixture.PRIMARY, /* journalMark= */ Long.MAX_VALUE);
+        session.sendOrders(1);
+
+        assertThat(session.getState(EngineFixture.PRIMARY).nextInboundSeqNum()).isEqualTo(3);
+    }
+
+    @Test
     void marksUndeliveredReportsOfLoggedOutSessionAsPossibleRepeats() {
         TestSession session = fixture.addSession("F");
         session.logOn(EngineFixture.PRIMARY);
