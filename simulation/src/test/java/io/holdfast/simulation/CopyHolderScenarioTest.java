@@ -9,6 +9,8 @@ import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,31 +64,21 @@ class CopyHolderScenarioTest {
 
     @Test
     void keepsTheOrderOfCopiesThatArrivedBehindALaterOneWhileALogonWaits() {
-        startVenue(0);
-        backup.kill();
-        stopMatchers();
-        sendOtherCancels(12_000, MILLISECOND_NS / 3);
-        holdCancel();
-        backup.getDisk().setExtraLatencyNs(10 * MILLISECOND_NS);
-        backup.start();
-        simulator.runFor(200 * MILLISECOND_NS);
-        broker.sendMessage("F", "11=LATER|41=X" + BUY);
-        simulator.runFor(10 * SECOND_NS);
-        backup.getDisk().setExtraLatencyNs(0);
-        broker.disconnect();
-        otherBroker.disconnect();
-        primary.powerOff();
-
-        backup.pause();
-        startMatchers();
-        simulator.runFor(SECOND_NS);
-        cluster.gateways.get(2).node.start();
-        simulator.runFor(2 * SECOND_NS);
-        backup.resume();
-        broker.tryLogOn(true, 1, "141=Y");
-        simulator.runFor(3 * SECOND_NS);
+        logOnAtBackupWithUnorderedCopies();
 
         assertThat(broker.listMessages("150=4")).singleElement().asString().contains("|11=C|");
+    }
+
+    @Test
+    void keepsTheOrderOfCopiesThatArrivedBehindALaterOneUnderVersion3() {
+        cluster.members.forEach(member -> member.setMaxClusterVersion(ClusterVersion.V3));
+
+        logOnAtBackupWithUnorderedCopies();
+
+        List<String> outcomes = broker.listMessages("150=4");
+        assertThat(outcomes).hasSize(1);
+        String clOrdId = SessionVenue.getField(outcomes.getFirst(), 11);
+        KnownIssue.expectFailure("but was: \"LATER\"", () -> assertThat(clOrdId).isEqualTo("C"));
     }
 
     @Test
@@ -181,6 +173,33 @@ class CopyHolderScenarioTest {
         otherBroker.logOn(true);
         broker.sendMessage("D", "11=X" + BUY + "|38=10|40=2|44=5");
         simulator.runFor(SECOND_NS);
+    }
+
+    /** The backup stores the copy of cancel LATER before that of the earlier cancel C. */
+    private void logOnAtBackupWithUnorderedCopies() {
+        startVenue(0);
+        backup.kill();
+        stopMatchers();
+        sendOtherCancels(12_000, MILLISECOND_NS / 3);
+        holdCancel();
+        backup.getDisk().setExtraLatencyNs(10 * MILLISECOND_NS);
+        backup.start();
+        simulator.runFor(200 * MILLISECOND_NS);
+        broker.sendMessage("F", "11=LATER|41=X" + BUY);
+        simulator.runFor(10 * SECOND_NS);
+        backup.getDisk().setExtraLatencyNs(0);
+        broker.disconnect();
+        otherBroker.disconnect();
+        primary.powerOff();
+
+        backup.pause();
+        startMatchers();
+        simulator.runFor(SECOND_NS);
+        cluster.gateways.get(2).node.start();
+        simulator.runFor(2 * SECOND_NS);
+        backup.resume();
+        broker.tryLogOn(true, 1, "141=Y");
+        simulator.runFor(3 * SECOND_NS);
     }
 
     /** They are more than the primary keeps for a node that links later. */

@@ -2,11 +2,12 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A gateway crashes between the Logout of its drain and the broker's answer. */
+/** A gateway crashes in its drain, before the broker answers the Logout. */
 class DrainCrashScenarioTest {
     private final SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
 
@@ -52,6 +53,28 @@ class DrainCrashScenarioTest {
 
         String ordStatus = venue.requestOrdStatus();
         assertThat(ordStatus).isEqualTo("0");
+    }
+
+    @Test
+    void cancelsOrdersWithoutTheReconnectTimeoutIfTheCrashPrecedesTheLogout() {
+        venue.cluster.matchers.forEach(
+                matcher -> venue.simulator.getNetwork().blockDirection(matcher.node, venue.primary));
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 30);
+        venue.runForMs(50);
+        venue.broker.disconnect();
+        venue.primary.kill();
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
+
+        venue.runForMs(29_000);
+        long restingOrderCount = getLeaderGauge("resting_orders");
+        venue.runForMs(2000);
+
+        assertThat(getLeaderGauge("resting_orders")).isZero();
+        KnownIssue.expectFailure(
+                "orders before the reconnect timeout",
+                () -> assertThat(restingOrderCount)
+                        .as("orders before the reconnect timeout")
+                        .isZero());
     }
 
     private long getLeaderGauge(String name) {

@@ -259,6 +259,21 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void describesTheFirstUseOfAnEvictedClOrdIdAfterItsDuplicate() {
+        evictFinishedOrders();
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+        assertResponse("F", "11=C|41=SELL|55=SYM0|54=2", "150=6");
+        String noticeOrderId = SessionVenue.getField(broker.listMessages("11=C").getFirst(), 37);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=C", "35=9|37=2");
+        KnownIssue.expectFailure(
+                "but was: \"1\"", () -> assertThat(noticeOrderId).isEqualTo("2"));
+    }
+
+    @Test
     void cancelsNoEarlierOrderWithTheClOrdIdOfOneThatARecoveryHasLost() {
         MatcherMember survivor = cluster.matchers.getFirst();
         survivor.node.kill();
@@ -279,6 +294,58 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
 
         assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
         assertLastMessage("11=CANCEL-X", "35=9|37=NONE");
+    }
+
+    @Test
+    void cancelsNoEarlierOrderIfTheCopyForALostOrderArrivesBeforeTheNextClose() {
+        loseOrderWhileItsCopyHolderIsDown();
+
+        startCopyHolder();
+
+        assertLastMessage("11=CANCEL-X", "35=9|37=NONE");
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+    }
+
+    @Test
+    void cancelsNoEarlierOrderIfTheCopyForALostOrderArrivesAfterTheNextClose() {
+        loseOrderWhileItsCopyHolderIsDown();
+        closeDay();
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+
+        startCopyHolder();
+
+        String outcomeOrderId =
+                SessionVenue.getField(broker.listMessages("11=CANCEL-X").getLast(), 37);
+        KnownIssue.expectFailure(
+                "but was: \"1\"", () -> assertThat(outcomeOrderId).isEqualTo("NONE"));
+    }
+
+    /** A forced recovery loses a second order X and reopens the first. Only the stopped backup has the second one's cancel. */
+    private void loseOrderWhileItsCopyHolderIsDown() {
+        cluster.matchers.getFirst().node.kill();
+        assertResponse("F", "11=C|41=X" + BUY, "150=4");
+        closeDay();
+        assertResponse("D", "11=X" + TERMS, "150=0");
+        loseDisks(cluster.matchers.subList(1, 3));
+        simulator.runFor(SECOND_NS);
+        assertNotices("151=200", "X");
+        broker.disconnect();
+        loseDisks(cluster.gateways.subList(0, 1));
+        cluster.gateways.getLast().node.kill();
+        cluster.gateways.getLast().isInService = false;
+
+        cluster.forgetAppliedEntries();
+        cluster.allowForcedRecovery(_ -> {});
+        endOutage();
+        logOn(false, true);
+    }
+
+    private void startCopyHolder() {
+        assertThat(broker.listMessages("11=CANCEL-X")).isEmpty();
+        cluster.gateways.getLast().isInService = true;
+        endOutage();
+        cluster.waitUntil(
+                "the outcome", () -> !broker.listMessages("11=CANCEL-X").isEmpty());
     }
 
     private static void loseDisks(List<? extends ClusterMember> members) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -211,6 +212,40 @@ class LogTimeTest {
         runWithFastClocks(cluster, fast);
 
         assertLogTimeIsTrue(cluster);
+    }
+
+    @Test
+    void ignoresFastMonotonicClockAfterForcedRecoveryWithIntactDisk() {
+        assertLogTimeIsTrue(forceRecoveryBesideFastClock(/* isDiskEmpty= */ false));
+    }
+
+    @Test
+    void ignoresFastMonotonicClockAfterForcedRecoveryWithEmptyDisk() {
+        SimulatedCluster cluster = forceRecoveryBesideFastClock(/* isDiskEmpty= */ true);
+
+        long skewNs = cluster.history.getLastTimestampNs() - cluster.getTrueTimeNs();
+
+        KnownIssue.expectFailure(
+                "skew of the last timestamp",
+                () -> assertThat(skewNs).as("skew of the last timestamp").isLessThanOrEqualTo(20 * MS));
+    }
+
+    /** Member 0 has fast clocks, member 1 restarts, and member 2 stays down. */
+    private static SimulatedCluster forceRecoveryBesideFastClock(boolean isDiskEmpty) {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        cluster.gateways.startAll();
+        SimulatedNode fast = cluster.getNode(0);
+        runWithFastClocks(cluster, fast);
+        IntStream.of(1, 2).forEach(member -> cluster.getNode(member).kill());
+        runWithFastClocks(cluster, fast);
+        if (isDiskEmpty) {
+            cluster.wipeDisk(1);
+        }
+        cluster.getNode(1).start();
+        runWithFastClocks(cluster, fast);
+        IntStream.of(0, 1).forEach(member -> cluster.getLog(member).forceRecovery(0));
+        runWithFastClocks(cluster, fast);
+        return cluster;
     }
 
     /** Runs for 3 s, in which both clocks of {@code node} gain 8%. */
