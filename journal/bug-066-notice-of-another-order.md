@@ -24,5 +24,7 @@ would make every cancel of such a session [late](bug-067-no-notice-for-unloaded-
 **Tests.** `OutageOutcomePropertyTest`, which no longer leaves these duplicates out, and
 `ReusedClOrdIdNoticeScenarioTest.cancelsNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet`.
 `describesTheOrderOfItsOutcomeAfterAMissedClose` is expected to fail.
+So are `describesTheFirstUseOfAnEvictedClOrdIdAfterItsDuplicate`, and, for the fill after a Logon with 141=Y,
+`LogonBacklogNoticeScenarioTest.includesNoUnreportedFillInTheNoticeIfTheBacklogExceeds8MiB`.
 
 **Cost.** A ClOrdID without an order takes an order record until the close, on the matchers and the gateway. From cluster version 4.

@@ -21,5 +21,9 @@ The difference must be within an eighth of the time since that member's last ent
 `ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction. `ignoresFastMonotonicClockAfterPauseOfTheOnlyRightOne` and
 `ignoresFastMonotonicClockAfterRestartOfAllOthers` fail without the two later fixes; they need a monotonic clock that drifts too.
 
+**Still open.** A member with an empty disk has no last entry, so it adopts the fast time. After a forced recovery of those two, timestamps were
+719 ms ahead. With a further member, whose clock and disk were intact, they were right. No fix was tried.
+`ignoresFastMonotonicClockAfterForcedRecoveryWithEmptyDisk` is expected to fail.
+
 **Cost.** With two of three matchers, a clock that begins to run slow now delays the time, and so does a lasting message delay above
 100 ms.

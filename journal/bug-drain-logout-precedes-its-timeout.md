@@ -12,6 +12,8 @@ record withdraws the timeout.
 
 **Tests.** `DrainCrashScenarioTest.keepsOrdersUntilTheLogonIfTheDrainStartedWithoutAMajority`, and in `GatewayLossScenarioTest`
 `firesAtOnceIfTheBrokerLeavesBeforeTheLogoutOfADrain` and `finishesADrainOnlyOnceItsReconnectTimeoutsAreCommitted`.
+`DrainCrashScenarioTest.cancelsOrdersWithoutTheReconnectTimeoutIfTheCrashPrecedesTheLogout` is expected to fail: the order rests for
+the timeout of 30 s, and for 3.1 s without the drain.
 
 **Cost.** A drain or move logs nobody out while its gateway has no leader. If the gateway dies between the commit and the Logout,
 cancel-on-disconnect waits for the timeout too. From cluster version 4.

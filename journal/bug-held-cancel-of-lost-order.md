@@ -11,5 +11,6 @@ cancelled the old order, which the recovery had opened again.
 that arrives only after a further close still follows the ClOrdID.
 
 **Test.** `ReusedClOrdIdNoticeScenarioTest.cancelsNoEarlierOrderWithTheClOrdIdOfOneThatARecoveryHasLost`.
+`cancelsNoEarlierOrderIfTheCopyForALostOrderArrivesAfterTheNextClose` is expected to fail: that copy cancels the old order.
 
 **Cost.** From cluster version 4.

@@ -12,5 +12,6 @@ waited, the leader stopped the holder at a copy without its predecessor, and app
 waits up to 1.3 s while the first gateway is still sending earlier copies.
 
 **Test.** `CopyHolderScenarioTest.keepsTheOrderOfCopiesThatArrivedBehindALaterOneWhileALogonWaits`.
+`keepsTheOrderOfCopiesThatArrivedBehindALaterOneUnderVersion3` is expected to fail.
 
 **Cost.** A field in `CommitHeldCopies`. From cluster version 4; during the upgrade to it, such copies can still be reordered.
