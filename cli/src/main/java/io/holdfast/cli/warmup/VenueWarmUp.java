@@ -32,6 +32,9 @@ final class VenueWarmUp {
     /** Longer than a gateway lets a request wait, so that it sends pending notices and rejects. */
     private static final Duration OUTAGE_DURATION = Duration.ofMillis(1200);
 
+    /** Until the gateway's next status, a matcher that has just started treats a leader change as the end of an outage. */
+    private static final Duration STATUS_DELAY = Duration.ofMillis(60);
+
     private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(1);
 
     private final WarmUpCluster cluster;
@@ -69,6 +72,7 @@ final class VenueWarmUp {
                 .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
                 .start();
         runUntilPhase(Phase.TIMED);
+        cluster.runFor(STATUS_DELAY);
         for (int count = 0; count < leaderChangeCount; count++) {
             cluster.changeLeader(/* isHandover= */ count % 2 == 0);
             cluster.runFor(LOAD_DURATION.dividedBy(leaderChangeCount));
