@@ -69,6 +69,7 @@ final class DiskDamage {
     private final FaultTimeline timeline;
     private final RandomGenerator random;
     private final Map<ClusterMember, Backup> backups = new LinkedHashMap<>();
+    private final Map<ClusterMember, Long> committedMarks = new HashMap<>();
     private final Map<MatcherMember, Damage> damages = new LinkedHashMap<>();
 
     DiskDamage(Simulation simulation, FaultTimeline timeline, RandomGenerator random) {
@@ -81,6 +82,7 @@ final class DiskDamage {
     /** Takes backups now and then, and forgets the damage of matchers that have recovered. */
     void pollMembers() {
         damages.entrySet().removeIf(entry -> hasRecovered(entry.getKey(), entry.getValue()));
+        cluster.gateways.forEach(this::updateCommittedMark);
         for (ClusterMember member : cluster.members) {
             if (member.node.isRunning()
                     && !damages.containsKey(member)
@@ -193,7 +195,6 @@ final class DiskDamage {
 
     /**
      * Excludes the one image that nothing can expose: it shows no outage, and no later mark is committed.
-     * A gateway writes a mark only after the previous one of its client epoch is committed.
      */
     private boolean canRestoreGateway(GatewayMember gateway) {
         Backup backup = backups.get(gateway);
@@ -201,14 +202,24 @@ final class DiskDamage {
         if (backup == null || gateway.hasRunWithoutDisk()) {
             return false;
         }
-        long mark = readJournalMark(disk).orElse(0);
-        boolean hasCommittedLaterMark = (int) mark > 1 && mark - 1 > backup.journalMark();
+        boolean hasCommittedLaterMark = committedMarks.getOrDefault(gateway, 0L) > backup.journalMark();
         boolean isOfCurrentOutage = backup.outageStartNs().isPresent()
                 && backup.outageStartNs().equals(gateway.findJournaledOutageStartNs());
         return hasCommittedLaterMark
                 || isOfCurrentOutage
                 || !disk.hasFile(JOURNAL_PATH)
                 || disk.getFileSize(JOURNAL_PATH) <= DiskFile.BLOCK_SIZE;
+    }
+
+    /** A mark whose commit is late is journaled before the next one is written. */
+    private void updateCommittedMark(GatewayMember gateway) {
+        SimulatedDisk disk = gateway.node.getDisk();
+        if (disk.hasFile(JOURNAL_PATH)
+                && disk.getFileSize(JOURNAL_PATH) <= DiskFile.BLOCK_SIZE
+                && !gateway.hasRunWithoutDisk()) {
+            long mark = readJournalMark(disk).orElse(0);
+            committedMarks.put(gateway, (int) mark > 1 ? mark - 1 : 0);
+        }
     }
 
     /** Returns the path of the file, or "" if the disk has none. */
