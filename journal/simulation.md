@@ -280,3 +280,36 @@ same, and the old set-up could damage the only copy of an uncommitted entry, whi
 
 Each fixed seed passes on 60c2ecd with only its own fix. To find the first cause, every replica printed a hash of each state
 region after each entry: the ClOrdID texts differed from the first entry after a snapshot load.
+
+## Runs with the [strict checks](strict-checks.md)
+
+The product changed between these runs, so no commit has passed 20,000 new seeds. "Draft" is that commit before its rebase.
+
+| commit | new seeds | failed |
+| --- | --- | --- |
+| 58902170, with the earlier checks | 2,000 from 4,100,000; 1,000 each from 11,100,000, 21,100,000 and 1,001,100,000 | 21100661, 21100967 |
+| 10c13c26 | 3,000 from 4,200,000; 1,500 from 22,000,000 | 22001077 |
+| Drafts of f4238125 | 600 with late copies from 4,300,007; 301 from 23,000,000 | 4301879, 4303919, 23000157 |
+| Draft of f4238125 | 3,000 from 4,400,000; 1,500 from 24,000,000; 1,000 each from 12,000,000 and 1,002,000,000; 400 from 3,002,000,000 | 24000558 |
+| 5cff302e | 1,500 each from 4,500,000, 13,000,000 and 25,000,000; 1,000 from 1,003,000,000; 800 with late copies from 4,600,007 | 4500137, 4600903 |
+| Draft of fcf8bc02 | 2,000 from 4,800,000; 1,500 from 26,000,000; 500 with late copies from 4,700,007 | 4800246, 26000086 |
+| 196692df | 3,000 from 5,000,000; 1,500 from 27,000,000; 1,000 from 1,004,000,000 | 5000498, 27000639, 1004000097 |
+| 2632a985 | 1,500 from 15,000,000; an unfinished run from 28,000,000 | 28000038, 28000107 |
+| Draft of b582e7e6 | 5,500 from 5,200,000; 4,000 from 29,000,000 | 29001064 |
+| b895b526 | 800 from 16,000,000; 600 from 1,005,000,000; 150 from 3,003,000,000 | 16000095, 16000366, 3003000126 |
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 21100661, 4800246 | Product, fixed | After a forced recovery, a journaled record or cancel raised the inbound number past requests [whose rejects were dropped](bug-journal-of-lost-history-waives-fills.md). |
+| 22001077 | Product, fixed | [A crash after a drain's Logout](bug-crash-after-drain-logout.md). |
+| 27000639 | Product, fixed | [Slow links counted as slow clocks](bug-delay-counts-as-slow-clock.md). |
+| 4301879, 4303919 | Product, fixed | Exceptions 6 and 7 of the [strict checks](strict-checks.md#exceptions). |
+| 4500137 | Product, open | [Repeated stalls block a handover](bug-flapping-member-blocks-handover.md). |
+| 1004000097 | Product, fixed | While a gateway reloaded aliases, a cancel of a refused order got no notice. |
+| 29001064 | Product | An [image from an outage](bug-068-restored-gateway-image.md) lacked the outage's end, so reports repeated without 97=Y. |
+| 24000558 | Not traced | A gateway stopped for another process's epoch, as it did at a forced recovery in 20000018. The simulated operator now restarts it. |
+| 16000366 | Schedule, fixed | It took a journal mark for committed, and so restored the image that is a known issue. |
+| 23000157 | Schedule, fixed | A retired machine stayed off. |
+| 21100967, 26000086 | Checker, fixed | It expected a cancel after a disconnect that the gateway had not seen before a move, and after an abandoned Logon. |
+| 4600903, 5000498, 28000038, 28000107 | Checker, fixed | An outage outlasted the faults that the checker knew, or delayed a copy or a move's Logout. |
+| 16000095, 3003000126 | Checker, fixed | It lacked two new behaviours: a late copy that its gateway's journal lacks is applied, and a waiting mass status request is refused. |

@@ -61,6 +61,9 @@ These were read, and not run for the review.
 | One more repeat with 97=Y in `SequenceResetScenarioTest` | Accepted: it is across a reset, and asserted. |
 | 200 ms for writes of 15 ms in `ElectionTest` | Accepted, though looser: the old limit held for 18 of 40 seeds and is no promise. The manual's figure was corrected, not met. |
 | [An image from the start of an outage](bug-068-restored-gateway-image.md) cannot be detected | Accepted, as long as a crash with a healthy cluster must repeat no report. |
+| `OutageImageScenarioTest` in place of `dropsALateCopyWhoseNoticeTheIntactJournalLacks` | Accepted: such a cancel "may be overtaken". A gap-filled cancel without a notice can now execute after a status answer showed its order as open. |
+| What `audit` cannot know [after a lost disk](bug-audit-omits-responses-after-takeover.md), and [a joined day without an expiry](bug-078-first-export-after-upgrade.md) | Accepted. |
+| [Numbers that a crashed gateway did not resend](bug-087-archived-audit-number.md) | Accepted only for the batch that was being written. The rest is unbuilt, as the entry says. |
 | [A reset stands if its gateway is lost](bug-logon-interrupted-after-acceptance.md) | Accepted. |
 | The other connection must close before the reply (same entry) | Not accepted as a proof. It assumes that a move from a reachable gateway skips no lease, which the interface does not require. It is a trade-off. |
 | [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password and a lost disk. Not for a restart: the gateway could journal the attempt, so that fix is unbuilt. |
