@@ -71,7 +71,7 @@ These were read, and not run for the review.
 ## The narrowed checkers and the last changes
 
 This review read the checkers' diff since 58902170, and each part of a test's diff that removes a line. It ran nothing.
-The exceptions that it did not accept are no wider than at 58902170.
+The first four exceptions are no wider than at 58902170. All that it did not accept are still in the checkers.
 
 | change | verdict |
 | --- | --- |
@@ -93,3 +93,10 @@ The exceptions that it did not accept are no wider than at 58902170.
 | [A joined archive file](bug-078-first-export-after-upgrade.md) whose close expired nothing cannot be recognized | Accepted. |
 | [`audit` cannot know whether a number went out](bug-087-archived-audit-number.md) | Accepted for a crash at the write, and for a sealed day as long as its file never changes. Not for the test's own case, in which the broker asked for nothing: a record before each resend would decide it, so that fix is unbuilt. |
 | [`audit` cannot know a lost gateway's last messages](bug-audit-omits-responses-after-takeover.md) | Accepted for reports, and for a gateway that reached no node. In the test, the backup is reachable and stores the cancel, so it could store the notice and the reject too. That fix is unbuilt. |
+| A gap-filled request without a notice may be overtaken at the same gateway | Accepted for "a cancel whose only copies were unreachable". Not accepted as written: it asks whether the gateway was faulty, and not whether the copies were unreachable, so seeds would miss a Logon that overtakes a reachable copy of such a request. |
+| The 380=4 of a mass status request may follow later answers | Not accepted: no sentence allows it, although the interface does not describe mass status at all. It was unchecked at 58902170 too, and the guarantees now state it. |
+| `DiskDamage` restores fewer gateway images | Accepted only as a correction of the exclusion of a known issue. The interface allows a start on "current, old or nothing", so the failure of seed 16000366 is the product's. That seed was not traced for this review. |
+| A shutdown's Logout during a drain keeps the drain's timeout | Accepted: it serves as "the Logout of a drain", although its text does not tell the broker so. |
+| A TestRequest precedes the Logout of a scheduled reset; a broker of `TradingDayTest` waits before its own | Accepted: one more message is asserted, and "across a sequence reset can a report repeat". A scenario asserts the repeat without that wait. |
+| Serial `RecordsTest`; the set-up of `CopyHolderScenarioTest` and `JoinedDayCheckTest` | Accepted: no assertion or limit changed. |
+| An expected failure in `ElectionTest`, after its fix was undone | Accepted: the assertion is the same, and it is a known issue. |

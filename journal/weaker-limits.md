@@ -10,7 +10,7 @@ A model that read the manual listed 15 such limits. Another compared them with t
 | 3 | No notice, or a wrong one | [With any matcher in reach](bug-067-no-notice-for-unloaded-order.md), an order is fetched. Notices for [the previous day](bug-063-notice-of-previous-day.md) and [a PossResend](bug-064-notice-of-possible-resend.md) are right. | No reachable matcher knows the order; [a ClOrdID used twice](bug-066-notice-of-another-order.md) | |
 | 4 | A restricted firm's cancels wait, and its refusals fill the disks | [Both](bug-033-refusals-fill-the-disks.md) | The fix's unstored answers and omitted fields | |
 | 5 | A bare majority needs an operator or every gateway | | | It cannot tell an old disk from a current one. [A first start](bug-022-one-old-disk.md) now waits too. |
-| 6 | A restored gateway image reuses numbers | [An image from within an outage](bug-068-restored-gateway-image.md) | An image from its start | |
+| 6 | A restored gateway image reuses numbers | [An image from within an outage](bug-068-restored-gateway-image.md) | An image from its start; repeats without 97=Y after a later one | |
 | 7 | A held cancel is lost with its disks | It gets [a copy on any node in reach](bug-020-held-cancel-without-a-copy.md). | No node was in reach | Every disk with a copy is lost: without a majority it cannot be committed. |
 | 8 | Any request with a notice can be overtaken | [Without a Logon](bug-071-overtaking-without-a-logon.md) | A damaged journal | At a Logon, also the refusal of an order or replace: a Logon cannot wait for a dead node. |
 | 9 | Sessions end at the lease; heartbeats stop on a failed disk | The lease [covers the busiest session](bug-109-takeover-skips-lease.md) for ten minutes. | That gateway stops after the outage | Both: a number beyond the lease, or on no disk, could be used again. |
