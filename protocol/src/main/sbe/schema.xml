@@ -281,7 +281,7 @@
     <field name="pendingStatus" id="9" type="char" sinceVersion="2"
            description="Not 0: the report at reportIndex was sent with this OrdStatus(39)"/>
     <field name="reconnectTimeoutS" id="10" type="uint16" sinceVersion="3"
-           description="Read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
+           description="Before cluster version 4, read only with closesSession. Not 0: an operator asked for the Logout, and cancel-on-disconnect waits this long"/>
     <field name="deliveredSeqNum" id="11" type="int64" sinceVersion="3"
            description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
     <field name="outagePhase" id="20" type="int32" sinceVersion="4"
