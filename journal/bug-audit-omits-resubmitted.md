@@ -14,3 +14,9 @@ new leader falls silent first, that request gets a pending notice and counts as 
 cluster, with up to 40 ms between the pauses, did not hit that window.
 
 **Cost.** None.
+
+## A second way
+
+`RecordsTest` failed in the same way after that fix, on a replace that had expired. By reading, a matcher had committed the held
+copy before the gateway transmitted the original again, and only the original got the mark. The held copy of a transmitted request
+now has it too. Only that intermittent failure shows this.

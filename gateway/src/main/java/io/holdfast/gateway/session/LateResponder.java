@@ -252,6 +252,10 @@ final class LateResponder {
 
     /** Makes the outcome that the request's notice promises independent of this process. */
     private void holdRequest(long requestNumber, int noticeLength, OutboundSequence outbound, boolean isConnected) {
+        if (requestNumber != 0) {
+            // Another node may commit this copy before the gateway transmits the original again.
+            requestEditor.wrap(requestBytes, HEADER_LENGTH).receipt(Receipt.markResubmitted(request.receipt()));
+        }
         if (!isCancel()) {
             requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
             if (requestNumber != 0) {
