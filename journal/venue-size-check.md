@@ -1,6 +1,6 @@
 # The fixes at the venue's size
 
-These are all the runs with ISINs, at 40c989b on one quiet 32-vCPU machine: 5 matchers, 12 gateways, 4,000 sessions, 1,000 symbols of
+The first runs with ISINs were at 40c989b, on one quiet 32-vCPU machine: 5 matchers, 12 gateways, 4,000 sessions, 1,000 symbols of
 12 characters, 2 million resting orders, and `holdfast load --rate 150000`. None had a violation or a logout.
 
 | faults | timed load, s | worst wait, ms | BusinessMessageRejects | pending notices |
@@ -11,6 +11,17 @@ These are all the runs with ISINs, at 40c989b on one quiet 32-vCPU machine: 5 ma
 
 The rejects ended 2.35 s after the outage, which is a known issue. The disks did not stall in the run with pauses, so it does not
 show that heartbeats survive slow disks at this size.
+
+The same runs at 8af4435f, again one each and without a violation or a logout:
+
+| faults | worst wait, ms | BusinessMessageRejects | pending notices |
+| --- | --- | --- | --- |
+| Two leader kills | 52 | 0 | 0 |
+| Nine leader pauses | 453 | 0 | 0 |
+| Every matcher paused for 4 s | 6,590 | 668,827 | 356,173 |
+
+The rejects ended 4.19 s after the outage, and that run had 58 order rejects. The 453 ms fell in the last second of the load, after the
+pauses. None of these was traced.
 
 ## Tests that failed once on an overloaded machine
 
