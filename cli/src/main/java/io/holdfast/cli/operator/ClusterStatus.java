@@ -1,14 +1,24 @@
 package io.holdfast.cli.operator;
 
+import io.holdfast.cli.Polling;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The answers of several nodes to one round of status queries. */
 public record ClusterStatus(List<NodeStatus> nodes) {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Returns the first status of {@code source} that is not taken during a leader change, or the last before a timeout. */
+    public static ClusterStatus waitForElection(Supplier<ClusterStatus> source) {
+        return Polling.pollUntil(source, status -> !status.isElecting(), ELECTION_TIMEOUT);
+    }
+
     /** Returns the leader of the highest term. A deposed leader that has not noticed yet has a lower one. */
     public Optional<NodeStatus> findLeader() {
         return nodes.stream()
@@ -50,6 +60,14 @@ public record ClusterStatus(List<NodeStatus> nodes) {
     /** Returns whether, beyond {@link #canAcceptOrders}, every matcher has caught up. */
     public boolean isEveryNodeServing() {
         return findLeader().isPresent() && nodes.stream().allMatch(NodeStatus::isServing);
+    }
+
+    private boolean isElecting() {
+        long voterCount = nodes.stream()
+                .filter(node -> node.state() == NodeState.FOLLOWER || node.state() == NodeState.CANDIDATE)
+                .count();
+        return findLeader().isEmpty()
+                && voterCount > nodes.stream().filter(NodeStatus::isMatcher).count() / 2;
     }
 
     /** Lists the nodes that do not serve, for an error message. */

@@ -31,7 +31,7 @@ class CurrentMatchersTest {
         return CurrentMatchers.selectMatcher(() -> new ClusterStatus(List.of(candidates)), 100);
     }
 
-    private static NodeStatus createStatus(int index, NodeState state, long appliedIndex) {
+    static NodeStatus createStatus(int index, NodeState state, long appliedIndex) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[512]);
         new NodeStatusEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
