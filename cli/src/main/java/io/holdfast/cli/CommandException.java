@@ -1,7 +1,7 @@
 package io.holdfast.cli;
 
 /** Ends a command with a one-line message and an exit code. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
     /** The command started and did not succeed. */
     public static final int FAILED = 1;
 

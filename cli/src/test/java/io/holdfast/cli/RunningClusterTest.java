@@ -10,6 +10,7 @@ import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -180,6 +182,23 @@ class RunningClusterTest {
             }
             assertThat(completion).isCompleted();
         }
+    }
+
+    @Test
+    void plansEditAgainAfterLeaderHasDied() {
+        OperatorClient client = cluster.getClient();
+        List<NodeId> leaders = new ArrayList<>();
+        assertThat(Polling.waitUntil(() -> cluster.getStatus().isEveryNodeServing(), TIMEOUT))
+                .isTrue();
+        RowEditor.commitEdit(cluster.getClusterFile(), client, "the edit", leader -> {
+            if (leaders.isEmpty()) {
+                cluster.killNode(leader);
+            }
+            leaders.add(leader);
+            return new RowEditor.Edit(
+                    Requests.encodeDefinition(client.listInstruments(leader).getFirst()::encodeCommand), () -> {});
+        });
+        assertThat(leaders.getLast()).isNotEqualTo(leaders.getFirst());
     }
 
     @Test

@@ -6,11 +6,15 @@ import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
+import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,23 @@ class StoppedClusterTest {
         };
         runCommand(arguments).assertSuccess();
         runCommand(arguments).assertFailure(INVALID_INPUT, "already formatted");
+    }
+
+    @Test
+    void formatsAfterNodesWereStartedWithoutData() {
+        try (LocalCluster cluster = new LocalCluster(directory)) {
+            try {
+                for (NodeId node : List.of(NodeId.ofMatcher(0), NodeId.ofGateway(0))) {
+                    runCommand("local", "start", "--dir", directory, node).assertSuccess();
+                    assertThat(Polling.waitUntil(
+                                    () -> cluster.getClient().queryNode(node).state() != null, Duration.ofMinutes(2)))
+                            .isTrue();
+                }
+                runCommand("local", "up", "--dir", directory).assertSuccess();
+            } finally {
+                cluster.killAll();
+            }
+        }
     }
 
     @Test

@@ -31,6 +31,11 @@ public interface Connection {
         return new byte[0];
     }
 
+    /** Returns when this end last computed a step of a TLS handshake, or Long.MIN_VALUE if it has not. */
+    default long getLastHandshakeStepNs() {
+        return Long.MIN_VALUE;
+    }
+
     /** Returns the peer's IP address as text. */
     String getRemoteHost();
 

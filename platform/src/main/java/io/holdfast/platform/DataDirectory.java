@@ -72,9 +72,7 @@ public final class DataDirectory {
             requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
             origin = identity.origin();
             // A replacement that has joined no cluster has only ever been told its size.
-            if (origin == Origin.REPLACEMENT
-                    && identity.matcherCount() != 0
-                    && identity.formatIds().isUnknown()) {
+            if (isUnboundReplacement(identity)) {
                 writeIdentity();
                 return origin;
             }
@@ -97,6 +95,17 @@ public final class DataDirectory {
     public void writeFormatIds(FormatIds newIds) {
         formatIds = newIds;
         writeIdentity();
+    }
+
+    /** Tells whether the directory was formatted, or its node has joined a cluster as a replacement. */
+    public boolean isBoundToCluster() {
+        return hasIdentity() && !isUnboundReplacement(readIdentity());
+    }
+
+    private static boolean isUnboundReplacement(Identity identity) {
+        return identity.origin() == Origin.REPLACEMENT
+                && identity.matcherCount() != 0
+                && identity.formatIds().isUnknown();
     }
 
     private boolean hasIdentity() {

@@ -110,7 +110,10 @@ public final class MembershipCommands {
                 throw new CommandException(
                         CommandException.REFUSED, gateway + " is the last gateway; add another first");
             }
-            if (client.queryNode(gateway).state() != null) {
+            if (client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT)
+                            .getNode(gateway)
+                            .state()
+                    != null) {
                 throw new CommandException(
                         CommandException.REFUSED, gateway + " is still running; drain and stop it first");
             }

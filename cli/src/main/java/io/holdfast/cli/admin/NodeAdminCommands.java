@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -135,6 +136,9 @@ public final class NodeAdminCommands {
             description =
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
+        private static final int MAX_ATTEMPT_COUNT = 10;
+        private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+
         @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
         private @Nullable String matcherName;
 
@@ -148,7 +152,7 @@ public final class NodeAdminCommands {
                 throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
                         + "matchers instead, or confirm with --accept-data-loss");
             }
-            if (namedMatcher == null && tryRecordLossThroughLeader(client)) {
+            if (namedMatcher == null && tryRecordLossThroughLeader(client, 1)) {
                 return;
             }
             ClusterStatus status = queryLeaderlessCluster(client);
@@ -167,21 +171,37 @@ public final class NodeAdminCommands {
         }
 
         /** Old disks elect a leader by themselves once the gateways that contradicted them are stopped. */
-        private boolean tryRecordLossThroughLeader(OperatorClient client) {
-            ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        private boolean tryRecordLossThroughLeader(OperatorClient client, int attemptCount) {
+            ClusterStatus status = Polling.pollUntil(
+                    () -> client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT),
+                    sample -> !isElecting(sample),
+                    ELECTION_TIMEOUT);
             NodeStatus leader = status.findLeader().orElse(null);
             if (leader == null || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
                 return false;
             }
             Broadcast broadcast = forceMatchers(client, List.of(leader.node()), status);
-            broadcast.checkFailures();
             // The disks may be a copy from before the `resume` of an earlier recovery. A repeated command changes no
             // note.
-            Optional<String> earlierNote = findSuspensionNote(status);
-            String note = Polling.pollUntil(
-                            () -> findSuspensionNote(client.queryMatchers()),
-                            found -> found.isPresent() && !found.equals(earlierNote),
-                            Duration.ofSeconds(10))
+            Predicate<NodeStatus> hasNewNote = sample ->
+                    sample.hasSuspensionNote() && !findSuspensionNote(sample).equals(findSuspensionNote(leader));
+            NodeStatus lastLeader = Polling.pollUntil(
+                    client::queryLeader,
+                    hasNewNote.or(sample -> sample.term() != leader.term()
+                            || !broadcast.failures().isEmpty()),
+                    Duration.ofSeconds(10));
+            if (lastLeader.term() != leader.term() && (leader.hasSuspensionNote() || !lastLeader.hasSuspensionNote())) {
+                // The leader change may have dropped the record.
+                if (attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw new CommandException(
+                            CommandException.UNAVAILABLE,
+                            "the leader changed in " + attemptCount
+                                    + " attempts to record the loss; repeat the command");
+                }
+                return tryRecordLossThroughLeader(client, attemptCount + 1);
+            }
+            broadcast.checkFailures();
+            String note = findSuspensionNote(lastLeader)
                     .orElseThrow(
                             () -> new CommandException(
                                     CommandException.REFUSED,
@@ -192,8 +212,15 @@ public final class NodeAdminCommands {
             return true;
         }
 
-        private static Optional<String> findSuspensionNote(ClusterStatus status) {
-            return status.findLeader().filter(NodeStatus::hasSuspensionNote).map(NodeStatus::note);
+        private static boolean isElecting(ClusterStatus status) {
+            return status.findLeader().isEmpty()
+                    && status.nodes().stream()
+                            .anyMatch(node -> node.state() == NodeState.FOLLOWER || node.state() == NodeState.CANDIDATE)
+                    && status.nodes().stream().noneMatch(node -> node.state() == NodeState.RECOVERING);
+        }
+
+        private static Optional<String> findSuspensionNote(NodeStatus leader) {
+            return Optional.of(leader).filter(NodeStatus::hasSuspensionNote).map(NodeStatus::note);
         }
 
         private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {
@@ -248,7 +275,7 @@ public final class NodeAdminCommands {
             // harmless.
             boolean isMoving =
                     !file.config().matchers().get(matcher.index()).host().equals(host);
-            ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+            ClusterStatus status = client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT);
             if (isMoving && status.getNode(matcher).state() != null) {
                 throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
             }

@@ -13,6 +13,7 @@ import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.TextFiles;
 import io.holdfast.platform.DataDirectory;
+import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import org.agrona.IoUtil;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final String FORMAT_MARKER_FILE = "local.formatted";
+    private static final String UNFORMATTED_MARKER_FILE = "local.unformatted";
     private static final String LOCK_FILE = "local.lock";
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     /** Counts from the start of the wait, so that a follower's long replay does not hide that the cluster serves. */
@@ -124,7 +126,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts {@code node} on whatever its data directory holds, and does not wait. Returns false if it was running. */
     public boolean startNode(NodeId node) {
-        return runLocked(() -> startIfStopped(node));
+        return runLocked(() -> {
+            if (!FileStatus.isPresent(directory.resolve(FORMAT_MARKER_FILE))
+                    && getConfig().listNodes().stream()
+                            .map(this::getDataDirectory)
+                            .noneMatch(FileStatus::isPresent)) {
+                TextFiles.writeText(
+                        directory.resolve(UNFORMATTED_MARKER_FILE),
+                        "'holdfast local start' ran before the first 'holdfast local up', when no node had data.\n",
+                        TextFiles.Access.EVERYONE);
+            }
+            return startIfStopped(node);
+        });
     }
 
     /**
@@ -213,12 +226,30 @@ public final class LocalCluster implements AutoCloseable {
             return;
         }
         List<NodeId> nodes = getConfig().listNodes();
+        Path unformattedMarker = directory.resolve(UNFORMATTED_MARKER_FILE);
+        if (FileStatus.isPresent(unformattedMarker)) {
+            stopAll();
+            if (nodes.stream().noneMatch(this::isBoundToCluster)) {
+                // These replacements started without data, and have found no cluster to get any from.
+                nodes.forEach(this::wipeNode);
+            }
+            IoUtil.deleteIfExists(unformattedMarker.toFile());
+        }
         if (nodes.stream()
                 .noneMatch(node -> FileStatus.isPresent(getDataDirectory(node).resolve(DataDirectory.IDENTITY_FILE)))) {
             nodes.forEach(node -> NodeCommands.formatDirectory(getConfig(), node, getDataDirectory(node)));
         }
         TextFiles.writeText(
                 marker, "While this file exists, 'holdfast local up' formats nothing.\n", TextFiles.Access.EVERYONE);
+    }
+
+    private boolean isBoundToCluster(NodeId node) {
+        if (!FileStatus.isPresent(getDataDirectory(node))) {
+            return false;
+        }
+        try (FileDisk disk = new FileDisk(getDataDirectory(node))) {
+            return getConfig().getDataDirectory(disk, node).isBoundToCluster();
+        }
     }
 
     /** Throws if a gateway, or so many matchers that no majority is left, have exited. */

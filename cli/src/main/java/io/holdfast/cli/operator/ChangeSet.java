@@ -11,7 +11,6 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -19,8 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ChangeSet {
     /** Keeps a message within the 4 KiB that a matcher accepts from an operator. */
     private static final int MAX_CHUNK_LENGTH = 4000;
-
-    private static final int MAX_ATTEMPT_COUNT = 3;
 
     /** Consecutive rows that fit one message. {@code addedInstrumentCount} counts those of the earlier chunks. */
     private record Chunk(int firstRowIndex, int addedInstrumentCount, DirectBuffer items) {}
@@ -53,7 +50,7 @@ final class ChangeSet {
 
     /** Describes each row that the leader would refuse now. */
     List<String> findConflicts(OperatorClient client) {
-        return rows.isEmpty() ? List.of() : retryAfterLeaderChange(() -> checkRows(client));
+        return rows.isEmpty() ? List.of() : client.callWithLeader(leader -> checkRows(client, leader.node()));
     }
 
     /**
@@ -61,11 +58,10 @@ final class ChangeSet {
      * reply was lost may have applied the rows, whatever the outcome of its repeat.
      */
     CommandOutcome commitRows(OperatorClient client, DefinitionRevision revision) {
-        return retryAfterLeaderChange(() -> stageAndCommitRows(client, revision));
+        return client.callWithLeader(leader -> stageAndCommitRows(client, leader.node(), revision));
     }
 
-    private List<String> checkRows(OperatorClient client) {
-        NodeId leader = client.findLeader();
+    private List<String> checkRows(OperatorClient client, NodeId leader) {
         List<String> conflicts = new ArrayList<>();
         for (Chunk chunk : chunks) {
             List<DirectBuffer> checks = client.streamItems(
@@ -84,30 +80,18 @@ final class ChangeSet {
     }
 
     /** The commit's outcome is enough, because it is NOT_FOUND unless every row was staged. */
-    private CommandOutcome stageAndCommitRows(OperatorClient client, DefinitionRevision revision) {
+    private CommandOutcome stageAndCommitRows(OperatorClient client, NodeId leader, DefinitionRevision revision) {
         long changeSetId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         List<Requests.NodeRequest> commands = new ArrayList<>();
         chunks.forEach(chunk -> commands.add(Requests.createOperatorCommand(
                 Requests.encodeStageDefinitions(changeSetId, chunk.firstRowIndex(), chunk.items()))));
         commands.add(
                 Requests.createOperatorCommand(Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision));
-        List<CommandOutcome> outcomes = client.commitRequests(commands);
+        List<CommandOutcome> outcomes = client.commitRequests(leader, commands);
         if (outcomes.contains(CommandOutcome.NOT_LEADER)) {
-            throw new CommandException(CommandException.UNAVAILABLE, "the leader changed");
+            throw new UnservedRequestException("the leader changed");
         }
         return outcomes.getLast();
-    }
-
-    private static <T> T retryAfterLeaderChange(Supplier<T> attempt) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return attempt.get();
-            } catch (CommandException e) {
-                if (e.getExitCode() != CommandException.UNAVAILABLE || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw e;
-                }
-            }
-        }
     }
 
     private static int getItemLength(RowChange row) {

@@ -31,8 +31,8 @@ public record DefinitionChanges(
     /** The caller holds the lock of the files until it has applied the result. */
     public static DefinitionChanges findChanges(OperatorClient client, ClusterFile file) {
         ClusterConfig config = file.readDefinitions();
-        DefinitionRevision revision = DefinitionRevision.readRevision(file, client);
-        return findChanges(client, revision, config);
+        return client.callWithLeader(
+                leader -> findChanges(client, DefinitionRevision.readRevision(file, leader), config));
     }
 
     private static DefinitionChanges findChanges(
@@ -128,7 +128,8 @@ public record DefinitionChanges(
         try {
             outcome = changeSet.commitRows(client, revision);
             if (outcome != CommandOutcome.OK) {
-                DefinitionChanges remaining = findChanges(client, revision.withLeader(client.queryLeader()), config);
+                DefinitionChanges remaining =
+                        client.callWithLeader(leader -> findChanges(client, revision.withLeader(leader), config));
                 if (remaining.rows.isEmpty()) {
                     remaining.revision.saveFileRevision(remaining.revision.getClusterRevision());
                     return;

@@ -13,10 +13,10 @@ import java.nio.file.Path;
  * @param fileRevision the last one that the CSV files include; above the cluster's after a loss of data
  */
 public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevision, long readTimeMs) {
-    public static DefinitionRevision readRevision(ClusterFile file, OperatorClient client) {
+    public static DefinitionRevision readRevision(ClusterFile file, NodeStatus leader) {
         Path filePath = file.path().toAbsolutePath().resolveSibling(RevisionFile.FILE_NAME);
         return new DefinitionRevision(
-                client.queryLeader(), filePath, RevisionFile.readRevision(filePath), System.currentTimeMillis());
+                leader, filePath, RevisionFile.readRevision(filePath), System.currentTimeMillis());
     }
 
     long getClusterRevision() {

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,8 +42,13 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorClient implements AutoCloseable {
     public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
+    /** For a command that is safe only if a node is stopped. It outlasts a stall of a running one. */
+    public static final Duration STOPPED_NODE_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final int MAX_COMMANDS_IN_FLIGHT = 256;
     private static final int MAX_TRANSFER_ATTEMPT_COUNT = 3;
     private static final int ANY_FOLLOWER = -1;
@@ -90,6 +96,22 @@ public final class OperatorClient implements AutoCloseable {
         return waitForLeader(_ -> true, "no leader was found");
     }
 
+    /** Passes the leader to {@code action}, and repeats that while a request of it is not served. It must be idempotent. */
+    <T> T callWithLeader(Function<NodeStatus, T> action) {
+        long deadlineNs = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            NodeStatus leader = queryLeader();
+            try {
+                return action.apply(leader);
+            } catch (UnservedRequestException e) {
+                if (System.nanoTime() - deadlineNs >= 0) {
+                    throw e;
+                }
+                Polling.sleepFor(RETRY_DELAY);
+            }
+        }
+    }
+
     /** Sends {@code request} to one node, and throws unless the outcome is OK. */
     public void sendCommand(NodeId node, NodeRequest request, String description) {
         checkOutcome(requestOutcome(node, request), description);
@@ -107,7 +129,7 @@ public final class OperatorClient implements AutoCloseable {
     CommandOutcome commitRequest(NodeRequest command) {
         // NOT_LEADER proves that the command can never commit, so the next attempt cannot apply it twice.
         return Polling.pollUntil(
-                () -> commitRequests(List.of(command)).getFirst(),
+                () -> commitRequests(findLeader(), List.of(command)).getFirst(),
                 attempt -> attempt != CommandOutcome.NOT_LEADER,
                 REQUEST_TIMEOUT);
     }
@@ -115,15 +137,12 @@ public final class OperatorClient implements AutoCloseable {
     /** Commits log commands in order, and returns the outcome of each. */
     public List<CommandOutcome> commitCommands(List<DirectBuffer> commands) {
         return commitRequests(
+                findLeader(),
                 commands.stream().map(Requests::createOperatorCommand).toList());
     }
 
-    List<CommandOutcome> commitRequests(List<NodeRequest> commands) {
+    List<CommandOutcome> commitRequests(NodeId leader, List<NodeRequest> commands) {
         List<CommandOutcome> outcomes = new ArrayList<>();
-        if (commands.isEmpty()) {
-            return outcomes;
-        }
-        NodeId leader = findLeader();
         while (outcomes.size() < commands.size()) {
             int endIndex = Math.min(commands.size(), outcomes.size() + MAX_COMMANDS_IN_FLIGHT);
             commands.subList(outcomes.size(), endIndex).stream()
@@ -151,7 +170,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<SessionInfo> listSessions() {
-        return listSessions(findLeader());
+        return callWithLeader(leader -> listSessions(leader.node()));
     }
 
     public List<SessionInfo> listSessions(NodeId matcher) {
@@ -161,7 +180,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public SessionInfo findSession(String senderCompId) {
-        return findSession(findLeader(), senderCompId);
+        return callWithLeader(leader -> findSession(leader.node(), senderCompId));
     }
 
     public SessionInfo findSession(NodeId matcher, String senderCompId) {
@@ -173,7 +192,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<InstrumentDefinition> listInstruments() {
-        return listInstruments(findLeader());
+        return callWithLeader(leader -> listInstruments(leader.node()));
     }
 
     public List<InstrumentDefinition> listInstruments(NodeId matcher) {
@@ -300,7 +319,9 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     private Stream<DirectBuffer> streamControls(int templateId) {
-        return streamItems(findLeader(), Requests::createListControls)
+        return callWithLeader(leader ->
+                        streamItems(leader.node(), Requests::createListControls).toList())
+                .stream()
                 .filter(item -> Messages.getTemplateId(item, 0) == templateId);
     }
 
@@ -321,8 +342,7 @@ public final class OperatorClient implements AutoCloseable {
             if (readOutcome(reply) == CommandOutcome.FORBIDDEN) {
                 checkOutcome(CommandOutcome.FORBIDDEN, "the request to " + node);
             }
-            throw new CommandException(
-                    CommandException.UNAVAILABLE, node + " cannot serve the listing: " + readOutcome(reply));
+            throw new UnservedRequestException(node + " cannot serve the listing: " + readOutcome(reply));
         }
         ResultPageDecoder decoder = new ResultPageDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
         DirectBuffer payload = new UnsafeBuffer();
@@ -338,17 +358,22 @@ public final class OperatorClient implements AutoCloseable {
     private CompletableFuture<DirectBuffer> sendRequest(
             NodeId node, long commandId, NodeRequest request, Duration timeout) {
         CompletableFuture<DirectBuffer> reply = new CompletableFuture<>();
-        OperatorLinks.Request pending = new OperatorLinks.Request(commandId, request.encodeMessage(commandId), reply);
+        OperatorLinks.Request pending = new OperatorLinks.Request(
+                commandId,
+                request.encodeMessage(commandId),
+                reply,
+                loop.getClock().getNanoTime(),
+                timeout.toNanos());
         loop.execute(() -> links.addRequest(node, pending));
-        return reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        // This bounds a request whose handshake makes progress and never ends.
+        return reply.orTimeout(timeout.plus(REQUEST_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private static DirectBuffer awaitReply(NodeId node, CompletableFuture<DirectBuffer> reply) {
         try {
             return reply.join();
         } catch (CompletionException e) {
-            throw new CommandException(
-                    CommandException.UNAVAILABLE,
+            throw new UnservedRequestException(
                     "the request to " + node + " has no known outcome: " + describeFailure(e.getCause()));
         }
     }

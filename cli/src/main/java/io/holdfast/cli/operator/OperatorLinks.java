@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +30,31 @@ final class OperatorLinks implements Agent {
     /** The {@code commandId} of a QueryNode, whose replies carry none and arrive in order. */
     static final long STATUS_COMMAND_ID = 0;
 
+    /** Handshakes can use up a timeout on this end alone, so the node must also have been silent for this long. */
+    private static final long MIN_SILENCE_NS = 500_000_000;
+
     /** A request whose {@code reply} is already complete, because it timed out, is never sent. */
-    record Request(long commandId, DirectBuffer message, CompletableFuture<DirectBuffer> reply) {}
+    record Request(
+            long commandId, DirectBuffer message, CompletableFuture<DirectBuffer> reply, long startNs, long timeoutNs) {
+        void checkTimeout(long waitStartNs, long nowNs) {
+            if (nowNs - startNs >= timeoutNs
+                    && nowNs - waitStartNs >= Math.min(timeoutNs, MIN_SILENCE_NS)
+                    && !reply.isDone()) {
+                reply.completeExceptionally(new TimeoutException());
+            }
+        }
+    }
 
     private final ClusterConfig config;
     private final LinkTransport transport;
     private final Map<NodeId, Peer> peers = new HashMap<>();
 
+    /** The loop has read all input that arrived before this time. */
+    private long previousIterationNs;
+
     OperatorLinks(ClusterConfig config, Environment environment) {
         this.config = config;
+        this.previousIterationNs = environment.getClock().getNanoTime();
         this.transport = new LinkTransport(environment, NodeId.OPERATOR, config.createCredentials(NodeId.OPERATOR));
     }
 
@@ -48,8 +65,10 @@ final class OperatorLinks implements Agent {
     @Override
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
+        peers.forEach((node, peer) -> peer.checkTimeouts(node, nowNs));
         peers.forEach((node, peer) -> peer.sendRequests(node));
         transport.flushLinks();
+        previousIterationNs = nowNs;
         return workCount;
     }
 
@@ -70,6 +89,18 @@ final class OperatorLinks implements Agent {
         private final Deque<Request> unsentRequests = new ArrayDeque<>();
         private final Deque<Request> sentRequests = new ArrayDeque<>();
         private @Nullable Link link;
+        private boolean hasJustSent;
+        private long lastSendNs;
+
+        void checkTimeouts(NodeId node, long nowNs) {
+            if (hasJustSent) {
+                hasJustSent = false;
+                lastSendNs = nowNs;
+            }
+            long dialWaitStartNs = transport.sampleDialWaitStartNs(node, nowNs);
+            unsentRequests.forEach(request -> request.checkTimeout(dialWaitStartNs, previousIterationNs));
+            sentRequests.forEach(request -> request.checkTimeout(lastSendNs, previousIterationNs));
+        }
 
         void sendRequests(NodeId node) {
             unsentRequests.removeIf(request -> request.reply().isDone());
@@ -83,6 +114,7 @@ final class OperatorLinks implements Agent {
                     return;
                 }
                 sentRequests.add(unsentRequests.removeFirst());
+                hasJustSent = true;
             }
         }
 

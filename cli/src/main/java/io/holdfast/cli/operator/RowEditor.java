@@ -14,6 +14,8 @@ public final class RowEditor {
     /** {@code afterCommit} prints the result and writes the row to the files. */
     public record Edit(DirectBuffer command, Runnable afterCommit) {}
 
+    private record Plan(DefinitionRevision revision, Edit edit) {}
+
     private RowEditor() {}
 
     /** {@code planEdit} reads the definitions from the matcher that it gets, again after each concurrent change. */
@@ -21,8 +23,10 @@ public final class RowEditor {
             ClusterFile file, OperatorClient client, String description, Function<NodeId, Edit> planEdit) {
         CommandOutcome outcome = CommandOutcome.STALE_REVISION;
         for (int count = 0; count < MAX_ATTEMPT_COUNT && outcome == CommandOutcome.STALE_REVISION; count++) {
-            DefinitionRevision revision = DefinitionRevision.readRevision(file, client);
-            Edit edit = planEdit.apply(revision.leader().node());
+            Plan plan = client.callWithLeader(
+                    leader -> new Plan(DefinitionRevision.readRevision(file, leader), planEdit.apply(leader.node())));
+            DefinitionRevision revision = plan.revision();
+            Edit edit = plan.edit();
             outcome = client.commitRequest(Requests.createOperatorCommand(edit.command(), revision));
             if (outcome == CommandOutcome.OK) {
                 edit.afterCommit().run();

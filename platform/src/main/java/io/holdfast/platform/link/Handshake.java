@@ -75,6 +75,8 @@ final class Handshake implements ConnectionHandler {
     private int queuedBytes;
     private int sentBytes;
     private boolean isConnected;
+    private int sampledByteCount = -1;
+    private long lastTransferNs;
     private Verdict localVerdict = Verdict.REFUSE;
     private boolean isPeerAccepted;
     private boolean isFinished;
@@ -108,9 +110,28 @@ final class Handshake implements ConnectionHandler {
 
     /** The short connect timeout replaces the kernel's SYN back-off, which would delay healing after a partition. */
     void checkTimeout(long nowNs) {
-        if (nowNs - startNs >= (isConnected ? HANDSHAKE_TIMEOUT_NS : CONNECT_TIMEOUT_NS)) {
+        sampleWaitStartNs(nowNs);
+        if (nowNs - startNs >= getTimeoutNs()) {
             abort(isConnected ? "handshake timed out" : "connect timed out");
         }
+    }
+
+    /** Returns since when this end has only waited for the peer. Bytes since the previous call count as of {@code nowNs}. */
+    long sampleWaitStartNs(long nowNs) {
+        if (sampledByteCount != sentBytes + receivedBytes) {
+            sampledByteCount = sentBytes + receivedBytes;
+            lastTransferNs = nowNs;
+        }
+        return Math.max(lastTransferNs, requireNonNull(connection).getLastHandshakeStepNs());
+    }
+
+    /** Tells whether the timeout, which both ends apply, has passed although the peer was not silent. */
+    boolean hasTimedOutInProgress(long nowNs) {
+        return nowNs - startNs >= getTimeoutNs() && nowNs - sampleWaitStartNs(nowNs) < getTimeoutNs() / 2;
+    }
+
+    private long getTimeoutNs() {
+        return isConnected ? HANDSHAKE_TIMEOUT_NS : CONNECT_TIMEOUT_NS;
     }
 
     void abort(String reason) {

@@ -154,9 +154,15 @@ public final class LinkTransport implements Transport {
         return matcherLinkMover.getTargetLinks();
     }
 
-    /** Returns why the last attempt to dial {@code peer} failed, or nothing if it succeeded or none has ended. */
+    /** Returns why the last attempt to dial {@code peer} failed, or nothing if it succeeded, was only slow, or none has ended. */
     public Optional<String> getDialFailure(NodeId peer) {
         return Optional.ofNullable(findDialer(peer)).map(dialer -> dialer.lastFailure);
+    }
+
+    /** Returns since when the handshake with the dialed {@code peer} has waited for it, or {@code nowNs} without a handshake. */
+    public long sampleDialWaitStartNs(NodeId peer, long nowNs) {
+        Dialer dialer = findDialer(peer);
+        return dialer == null || dialer.handshake == null ? nowNs : dialer.handshake.sampleWaitStartNs(nowNs);
     }
 
     @Override
@@ -372,7 +378,8 @@ public final class LinkTransport implements Transport {
 
         @Override
         public void onFailed(String reason, boolean isRefusal) {
-            finishAttempt(reason, isRefusal ? REDIAL_DELAY_AFTER_REFUSAL_NS : REDIAL_DELAY_NS);
+            boolean wasSlow = !isRefusal && handshake != null && handshake.hasTimedOutInProgress(getNanoTime());
+            finishAttempt(wasSlow ? null : reason, isRefusal ? REDIAL_DELAY_AFTER_REFUSAL_NS : REDIAL_DELAY_NS);
             if (isRefusal) {
                 refusalLog.logRefusal(peer + " at " + address.getHostString() + ":" + address.getPort(), reason);
             }

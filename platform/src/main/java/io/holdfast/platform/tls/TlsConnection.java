@@ -46,6 +46,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
     private boolean isDispatching;
     private boolean isNotificationPending;
     private long readByteCount;
+    private long lastHandshakeStepNs = Long.MIN_VALUE;
 
     TlsConnection(TlsNetwork network, TlsCodec codec) {
         this.network = network;
@@ -137,6 +138,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
     }
 
     @Override
+    public long getLastHandshakeStepNs() {
+        return state == State.IN_HANDSHAKE_STEP ? network.getNanoTime() : lastHandshakeStepNs;
+    }
+
+    @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
     }
@@ -194,6 +200,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
     }
 
     private void setState(State newState) {
+        lastHandshakeStepNs = getLastHandshakeStepNs();
         state = newState;
         updateReadInterest();
     }
@@ -206,6 +213,7 @@ final class TlsConnection implements Connection, ConnectionHandler {
 
     /** A full socket loses only the closing alert, and the last record of a write that was short. */
     private void endOutput() {
+        lastHandshakeStepNs = getLastHandshakeStepNs();
         if (state == State.ESTABLISHED) {
             codec.acquireBuffers();
             codec.closeOutput();

@@ -1,6 +1,7 @@
 package io.holdfast.platform.tls;
 
 import io.holdfast.platform.CallbackTask;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.DetachedConnection;
@@ -22,6 +23,7 @@ import javax.net.ssl.SSLContext;
  */
 public final class TlsNetwork implements Network {
     private final Network network;
+    private final Clock clock;
     private final SSLContext sslContext;
     private final boolean requiresClientCertificate;
     private final Worker handshakeWorker;
@@ -34,6 +36,7 @@ public final class TlsNetwork implements Network {
 
     public TlsNetwork(Environment environment, SSLContext sslContext, boolean requiresClientCertificate) {
         this.network = environment.getNetwork();
+        this.clock = environment.getClock();
         this.sslContext = sslContext;
         this.requiresClientCertificate = requiresClientCertificate;
         this.handshakeWorker = environment.createWorker("tls-handshake");
@@ -92,6 +95,10 @@ public final class TlsNetwork implements Network {
             notificationWorker.submit(notificationTask);
         }
         deferredCallbacks.add(callback);
+    }
+
+    long getNanoTime() {
+        return clock.getNanoTime();
     }
 
     void logFailure(String remoteHost, String reason) {
