@@ -11,4 +11,4 @@ got a Logout.
 
 **Test.** `BrokerSocketTest.allowsForASuspensionInTheSendingTimeOfABacklogThatOutlastsIt`.
 
-**Cost.** That connection's tolerance for old messages stays higher.
+**Cost.** That connection's tolerance for old messages is higher [until the backlog ends](bug-sending-time-allowance-never-ends.md).

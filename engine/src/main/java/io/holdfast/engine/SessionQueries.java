@@ -174,7 +174,7 @@ public final class SessionQueries {
     }
 
     public SessionSummary getSessionSummary(int sessionId) {
-        return getState().sessions.getSummary(sessionId);
+        return getState().sessions.getSummary(sessionId, getState().venue.getSequenceLease());
     }
 
     /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */

@@ -233,6 +233,17 @@ class SequenceNumberingTest {
     }
 
     @Test
+    void listsTheNumberOfAReplyThatSkipsTheLease() {
+        session.sendRecord(record -> record.seqNum(6).reportIndex(1));
+        session.close(3, 3);
+        assertThat(fixture.applyOperatorCommand(encodeSetNumbers(0, 2, 0))).isEqualTo(CommandOutcome.OK);
+
+        long listedSeqNum = fixture.engine.getSessions().getSessionSummary(0).nextOutboundSeqNum();
+
+        assertThat(listedSeqNum).isEqualTo(session.logOn(PRIMARY).replySeqNum());
+    }
+
+    @Test
     void refusesOperatorNumbersWhileLoggedOn() {
         assertThat(fixture.applyOperatorCommand(encodeSetNumbers(0, 9, 9))).isEqualTo(CommandOutcome.CONFLICT);
         assertThat(fixture.applyOperatorCommand(encodeSetNumbers(1, 9, 9))).isEqualTo(CommandOutcome.NOT_FOUND);

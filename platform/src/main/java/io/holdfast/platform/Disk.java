@@ -47,6 +47,11 @@ public interface Disk {
         return false;
     }
 
+    /** Returns when {@code path} was created, which a copy of the file does not preserve, or 0 if that is unknown. */
+    default long getCreationTimeNs(String path) {
+        return 0;
+    }
+
     /** Throws if {@code path} is missing. */
     default void requireFile(String path) {
         if (!hasFile(path)) {

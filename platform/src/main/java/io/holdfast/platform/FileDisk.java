@@ -15,12 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -98,6 +100,19 @@ public final class FileDisk implements Disk, AutoCloseable {
     public boolean isShared(String path) {
         try {
             return FileReclaimer.isShared(resolvePath(path));
+        } catch (IOException e) {
+            throw describeFailure("stat", resolvePath(path), e);
+        }
+    }
+
+    @Override
+    public long getCreationTimeNs(String path) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(resolvePath(path), BasicFileAttributes.class);
+            // The JDK substitutes the modification time on a file system that has no creation time.
+            return attributes.creationTime().equals(attributes.lastModifiedTime())
+                    ? 0
+                    : attributes.creationTime().to(TimeUnit.NANOSECONDS);
         } catch (IOException e) {
             throw describeFailure("stat", resolvePath(path), e);
         }

@@ -179,6 +179,30 @@ class SequenceResetScenarioTest {
     }
 
     @Test
+    void waivesNothingBehindAGapWhoseResendRequestCrossesTheLogoutOfADrain() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
+        venue.logOn(PRIMARY);
+        venue.primary.powerOff();
+        venue.fillOrder(1);
+        venue.logOn(BACKUP);
+        venue.endFaults();
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getLast(), true, 20);
+        venue.waitForMessage("35=5");
+        venue.broker.sendMessage("2", "7=5|16=0");
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(100);
+
+        venue.logOnWithReset(PRIMARY);
+
+        assertThat(venue.broker.listMessages("150=F"))
+                .singleElement()
+                .asString()
+                .contains("|97=Y|");
+    }
+
+    @Test
     void repeatsAtAScheduledResetOnlyTheReportsThatTheBrokersLogoutMayHaveCrossed() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.runForMs(3000);

@@ -266,12 +266,21 @@ public final class SessionsCommand {
             SessionInfo session = client.findSession(senderCompId);
             client.commitCommand(
                     Requests.encodeSetSequenceNumbers(session.sessionId(), inbound, outbound),
-                    "the change of " + senderCompId + (session.isLoggedOn() ? ", which is logged on," : ""));
+                    "the change of " + senderCompId + describeRestriction(session));
             SessionInfo result = client.findSession(senderCompId);
             output.printResult(
                     senderCompId + " expects " + result.nextInboundSeqNum() + " and sends "
                             + result.nextOutboundSeqNum() + " next.",
                     ListSessions.createRow(result));
+        }
+
+        private String describeRestriction(SessionInfo session) {
+            if (session.isLoggedOn()) {
+                return ", which is logged on,";
+            }
+            return session.definition().resetAtEndOfDay() && (nextInbound == null || nextOutbound == null)
+                    ? ", which needs both --inbound and --outbound while its scheduled reset is due,"
+                    : "";
         }
 
         /** Returns 0, which leaves the number as it is, for an absent option. */

@@ -42,6 +42,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public long getCreationTimeNs(String path) {
+        return target.getCreationTimeNs(path);
+    }
+
+    @Override
     public List<String> listFiles(String directory) {
         return target.listFiles(directory);
     }

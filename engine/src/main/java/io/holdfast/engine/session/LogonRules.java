@@ -69,9 +69,7 @@ final class LogonRules {
         if (isReset(logon)) {
             return logon.reset() == Flag.TRUE ? 1 : 1 + logoutCount;
         }
-        // The Logout of a refused Logon at another gateway was numbered above the lease.
-        boolean hasLogoutAboveLease =
-                logoutCount > 0 && continuesNumbering(logon) && !rows.getFlag(logon.sessionId(), IS_RESET_DUE);
+        boolean hasLogoutAboveLease = table.hasLogoutAboveLease(logon.sessionId());
         return table.getNextOutboundSeqNum(logon.sessionId())
                 + (hasLogoutAboveLease || skipsLease(clientId, logon) ? sequenceLease + logoutCount : 0);
     }

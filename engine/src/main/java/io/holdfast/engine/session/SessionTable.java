@@ -132,7 +132,7 @@ public final class SessionTable {
         return isLoggedOn(sessionId) ? getOwnerClientId(sessionId) : SessionListener.NO_CLIENT;
     }
 
-    public SessionSummary getSummary(int sessionId) {
+    public SessionSummary getSummary(int sessionId, long sequenceLease) {
         return new SessionSummary(
                 sessionId,
                 directory.getSenderCompId(sessionId),
@@ -141,7 +141,7 @@ public final class SessionTable {
                 getOwnerClientId(sessionId),
                 getEpoch(sessionId),
                 rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM),
-                getNextOutboundSeqNum(sessionId),
+                getNextOutboundSeqNum(sessionId) + countSkippedNumbers(sessionId, sequenceLease),
                 streams.getLastReportIndex(sessionId),
                 getDeliveredReportIndex(sessionId));
     }
@@ -224,6 +224,21 @@ public final class SessionTable {
         return getNextSeqNum(sessionId)
                 + findRunsToRenumber(sessionId).localMessageCount()
                 + (rows.getFlag(sessionId, IS_REPLY_PRESET) ? 0 : countUnnumberedReports(sessionId));
+    }
+
+    /** Tells whether the Logout of a refused Logon at another gateway was numbered above the lease. */
+    boolean hasLogoutAboveLease(int sessionId) {
+        return logoutCounts.getFlag(sessionId, 0)
+                && !rows.getFlag(sessionId, IS_REPLY_PRESET)
+                && !rows.getFlag(sessionId, IS_RESET_DUE);
+    }
+
+    /** Counts the numbers that the next Logon without a reset skips at any gateway. */
+    private long countSkippedNumbers(int sessionId, long sequenceLease) {
+        boolean skipsLease = !isLoggedOn(sessionId)
+                && !rows.getFlag(sessionId, IS_REPLY_PRESET)
+                && (rows.getFlag(sessionId, IS_UNTRUSTED) || hasLogoutAboveLease(sessionId));
+        return skipsLease ? sequenceLease + logoutCounts.getValue(sessionId, 0) : 0;
     }
 
     boolean mayHaveUncommittedRecords(int sessionId) {

@@ -41,6 +41,10 @@ public final class FixSession {
     private boolean isHandlingGapFilledMessage;
     private boolean acceptsRequestsAfterLogout;
     private boolean isResetDue;
+
+    /** A resend must not gap-fill the TestRequest and the Logout of a scheduled reset, which the broker has yet to handle. */
+    private long maxResendSeqNum = Long.MAX_VALUE;
+
     private long lastResponseNs = NEVER;
     private long logoutSentNs;
 
@@ -231,6 +235,7 @@ public final class FixSession {
             return false;
         }
         if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {
+            maxResendSeqNum = host.getNextOutboundSeqNum() - 1;
             // Its answer confirms the output that the reset will waive.
             messages.sendTestRequest();
         }
@@ -302,6 +307,10 @@ public final class FixSession {
             consumeIfExpected(message);
             endSession();
         } else if (acceptsRequestsAfterLogout && hasValidHeader(message, epochNs)) {
+            if (isResetDue && isNewResendRequest(message) && validateMessage(message)) {
+                // An engine may answer the Logout only once its gap is filled, and no later connection can do that.
+                serveResendRequest(message);
+            }
             if (!isNextMessage(message) || (isResetDue && inbound.getFirstQueuedSeqNum() != 0)) {
                 queueRequestUntilReset(message, offset, length);
             } else if (MsgTypes.isSessionMessage(msgType)) {
@@ -312,6 +321,11 @@ public final class FixSession {
                 processMessage(message);
             }
         }
+    }
+
+    private boolean isNewResendRequest(FixMessage message) {
+        return message.getMsgType() == MsgTypes.RESEND_REQUEST
+                && message.getLong(Tags.MSG_SEQ_NUM) >= inbound.getNextSeqNum();
     }
 
     /** Any other message, and so all that follow it, is left to the next connection's ResendRequest. */
@@ -538,6 +552,9 @@ public final class FixSession {
             messages.sendReject(message, VALUE_IS_INCORRECT, Tags.END_SEQ_NO);
         } else {
             long lastResentSeqNum = endSeqNum == 0 ? lastSeqNum : Math.min(endSeqNum, lastSeqNum);
+            if (beginSeqNum <= maxResendSeqNum) {
+                lastResentSeqNum = Math.min(lastResentSeqNum, maxResendSeqNum);
+            }
             resendRequest.onResendRequested(beginSeqNum, lastResentSeqNum, nowNs);
             host.resendMessages(beginSeqNum, lastResentSeqNum);
         }

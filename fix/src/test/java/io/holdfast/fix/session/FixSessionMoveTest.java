@@ -72,6 +72,15 @@ class FixSessionMoveTest {
     }
 
     @Test
+    void servesAResendRequestThatCrossesTheLogoutOfAScheduledReset() {
+        Transcript.startLoggedOn()
+                .logOutForReset()
+                .expectOutput("35=1|34=2|112=2|", "35=5|34=3|58=Reset|")
+                .receiveMessage("35=2|34=2|7=1|16=0|")
+                .expectOutput("resend 1-1");
+    }
+
+    @Test
     void disconnectsAtTheLowestBound() {
         transcript
                 .setInputSuspended(true)

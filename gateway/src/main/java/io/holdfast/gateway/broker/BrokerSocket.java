@@ -2,6 +2,7 @@ package io.holdfast.gateway.broker;
 
 import io.holdfast.fix.codec.FixFramer;
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.gateway.broker.InputQueue.ReadResult;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
@@ -37,7 +38,7 @@ public final class BrokerSocket implements ConnectionHandler {
     private long arrivalNs;
     private long backPressureStartNs;
     private long backPressureEndNs;
-    private long longestEarlierPeriodNs;
+    private long backlogDelayNs;
     private boolean scheduled;
     private boolean suspended;
     private boolean readEnabled = true;
@@ -80,7 +81,15 @@ public final class BrokerSocket implements ConnectionHandler {
 
     /** Returns how long the current message may have waited because reading was suspended. A backlog can outlast its period. */
     public long getBackPressureNs() {
-        return longestEarlierPeriodNs + backPressureEndNs - backPressureStartNs;
+        return backlogDelayNs;
+    }
+
+    /** Clears {@link #getBackPressureNs} if {@code message} was sent after the last suspension, as all later ones then were. */
+    public void endBacklogIfCaughtUp(FixMessage message, long epochNs) {
+        if (backlogDelayNs != 0
+                && message.getTimestampNs(Tags.SENDING_TIME) >= epochNs - (scheduler.getNowNs() - backPressureEndNs)) {
+            backlogDelayNs = 0;
+        }
     }
 
     /** Returns the length of the current period of back pressure, plus that of a recent pause of the whole gateway. */
@@ -142,13 +151,13 @@ public final class BrokerSocket implements ConnectionHandler {
         if (suspended) {
             // Back pressure is no delay of the cluster, so it must not make a request late.
             arrivalNs = scheduler.getNowNs();
+            backlogDelayNs += arrivalNs - backPressureEndNs;
             backPressureEndNs = arrivalNs;
         }
         suspended = processTurn() && !closed;
         updateReadInterest();
         if (suspended) {
             if (!isBackPressureRecent()) {
-                longestEarlierPeriodNs = Math.max(longestEarlierPeriodNs, backPressureEndNs - backPressureStartNs);
                 backPressureStartNs = scheduler.getNowNs();
                 backPressureEndNs = backPressureStartNs;
             }

@@ -38,13 +38,16 @@ final class JournalFile {
     private static final int END_OFFSET_OFFSET = 20;
     private static final int HEADER_LENGTH = 28;
 
+    /** Follows the checksummed bytes, where earlier releases write 0. A damaged value makes the file count as a copy. */
+    private static final int CREATION_TIME_OFFSET = HEADER_LENGTH;
+
     private final Disk disk;
     private final ByteBuffer header = ChunkFile.allocateBuffer(DiskFile.BLOCK_SIZE);
 
     /** Opened by its first use, because a gateway must start on a full disk. */
     private final AtomicReference<@Nullable DiskFile> file = new AtomicReference<>();
 
-    record Header(long mark, long endOffset) {}
+    record Header(long mark, long endOffset, long creationTimeNs) {}
 
     JournalFile(Disk disk) {
         this.disk = disk;
@@ -71,7 +74,9 @@ final class JournalFile {
         if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new UnsupportedVersionException("the file " + PATH, version, MIN_FORMAT_VERSION, FORMAT_VERSION);
         }
-        return new Header(header.getLong(MARK_OFFSET), header.getLong(END_OFFSET_OFFSET));
+        ByteBuffer creationTime = ChunkFile.allocateBuffer(Long.BYTES);
+        file.read(creationTime, CREATION_TIME_OFFSET);
+        return new Header(header.getLong(MARK_OFFSET), header.getLong(END_OFFSET_OFFSET), creationTime.getLong(0));
     }
 
     /** Reads the chunk at {@code offset} into {@code chunk}, up to its limit. */
@@ -112,8 +117,13 @@ final class JournalFile {
                 .putInt(VERSION_OFFSET, FORMAT_VERSION)
                 .putLong(MARK_OFFSET, mark)
                 .putLong(END_OFFSET_OFFSET, endOffset);
-        openFile().write(ChunkFile.putChecksum(header).clear(), 0);
-        openFile().sync();
+        DiskFile opened = openFile();
+        if (header.clear().getLong(CREATION_TIME_OFFSET) == 0) {
+            header.putLong(CREATION_TIME_OFFSET, disk.getCreationTimeNs(PATH));
+        }
+        ChunkFile.putChecksum(header.limit(HEADER_LENGTH));
+        opened.write(header.clear(), 0);
+        opened.sync();
     }
 
     void deleteChunks() {

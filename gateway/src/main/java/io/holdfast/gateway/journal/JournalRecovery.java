@@ -52,8 +52,21 @@ final class JournalRecovery {
             }
             addChunk(chunkOffset);
         }
-        long mark = header != null && damagePosition == JournalContent.INTACT && syncFile(disk) ? header.mark() : 0;
+        long mark =
+                header != null && damagePosition == JournalContent.INTACT && !detectCopy(header, disk) && syncFile(disk)
+                        ? header.mark()
+                        : 0;
         return new JournalContent(mark, offset, startPosition, endPosition, damagePosition, chunkOffsetsAfterDamage);
+    }
+
+    /** The original may have got further entries in an outage, when no later mark could be committed. */
+    private static boolean detectCopy(JournalFile.Header header, Disk disk) {
+        boolean isCopy =
+                header.creationTimeNs() != 0 && header.creationTimeNs() != disk.getCreationTimeNs(JournalFile.PATH);
+        if (isCopy) {
+            LOG.warn("The file {} is a copy, so the sessions that were logged on will skip a lease", JournalFile.PATH);
+        }
+        return isCopy;
     }
 
     /** A killed process may have left an unsynced mark, which the registration must not report as durable. */

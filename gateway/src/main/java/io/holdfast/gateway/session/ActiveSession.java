@@ -402,9 +402,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
             delivery.onResendRequest();
+            if (outbound.hasSentLogout()) {
+                delivery.stopTracking();
+            }
         } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
             delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID), clock.getNowNs());
         }
+        socket.endBacklogIfCaughtUp(message, clock.getEpochNs());
         admission.onMessage(length, clock.getNowNs());
         protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
         keepAlive.onBrokerMessage(message, clock.getNowNs());

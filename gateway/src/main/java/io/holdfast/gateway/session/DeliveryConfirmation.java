@@ -24,7 +24,7 @@ final class DeliveryConfirmation {
     }
 
     void addSample(long nowNs) {
-        if (isRequired && writtenPosition.getAsLong() != sampledPosition) {
+        if (isRequired && writtenPosition.getAsLong() > sampledPosition) {
             sampledPosition = writtenPosition.getAsLong();
             samples.add(new Sample(sampledPosition, nowNs));
         }

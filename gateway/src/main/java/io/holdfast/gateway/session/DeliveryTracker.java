@@ -33,6 +33,9 @@ final class DeliveryTracker {
     /** The broker's last ResendRequest has not been served up to the reply, so its engine may only have queued what follows that. */
     private boolean isBrokerRecovering;
 
+    /** An engine only queues the new messages until its ResendRequest is served, and discards them at a Logout. */
+    private boolean isResendPending;
+
     /** {@code confirmationDelayNs} exceeds the silence after which the broker disconnects. With 0, writing a message delivers it. */
     DeliveryTracker(LogonGrant grant, long confirmationDelayNs) {
         reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex, confirmationDelayNs > 0);
@@ -101,6 +104,7 @@ final class DeliveryTracker {
 
     void onResendRequest() {
         isBrokerRecovering = true;
+        isResendPending = true;
     }
 
     /** Not for a Logout behind the venue's, which is no answer if the broker has skipped the TestRequest before that. */
@@ -121,6 +125,7 @@ final class DeliveryTracker {
         }
         writtenSeqNum = Math.max(writtenSeqNum, lastStoredSeqNum);
         writtenReportIndex = reportIndex;
+        isResendPending = false;
     }
 
     /**
@@ -157,10 +162,10 @@ final class DeliveryTracker {
     }
 
     private long getContiguousReportIndex() {
-        return hasGap() ? recoveredReportIndex : writtenReportIndex;
+        return hasGap() || isResendPending ? recoveredReportIndex : writtenReportIndex;
     }
 
     private long getContiguousSeqNum() {
-        return hasGap() ? recoveredSeqNum : writtenSeqNum;
+        return hasGap() || isResendPending ? recoveredSeqNum : writtenSeqNum;
     }
 }

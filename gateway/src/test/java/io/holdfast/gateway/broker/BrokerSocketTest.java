@@ -8,12 +8,14 @@ import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.platform.Connection;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class BrokerSocketTest {
@@ -139,6 +141,27 @@ class BrokerSocketTest {
     }
 
     @Test
+    void endsTheAllowanceAtTheFirstMessageThatWasSentAfterTheSuspension() {
+        peer.maxMessageCount = 0;
+        peer.sendMessages(1);
+        runIteration(peer);
+        nowNs += TimeUnit.SECONDS.toNanos(200);
+        peer.maxMessageCount = 1;
+        peer.socket.processInput();
+        long sendingTimeNs =
+                TimeUnit.SECONDS.toNanos(Instant.parse("2026-01-02T03:04:05Z").getEpochSecond());
+        byte[] bytes = encodeBody("35=0|34=2|52=20260102-03:04:05|");
+        FixMessage message = new FixMessage();
+        message.parse(new UnsafeBuffer(bytes), 0, bytes.length);
+
+        peer.socket.endBacklogIfCaughtUp(message, sendingTimeNs + 1);
+        assertThat(peer.socket.getBackPressureNs()).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(200));
+
+        peer.socket.endBacklogIfCaughtUp(message, sendingTimeNs);
+        assertThat(peer.socket.getBackPressureNs()).isZero();
+    }
+
+    @Test
     void reportsTheEndOfTheStreamAfterTheLastMessage() {
         peer.sendMessages(4000);
         peer.hasEnded = true;
@@ -164,7 +187,10 @@ class BrokerSocketTest {
     }
 
     private static byte[] encodeMessage(int seqNum) {
-        String body = "35=0|34=%06d|112=0123456789|".formatted(seqNum);
+        return encodeBody("35=0|34=%06d|112=0123456789|".formatted(seqNum));
+    }
+
+    private static byte[] encodeBody(String body) {
         String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\u0001');
         return (text + "10=%03d\u0001".formatted(text.chars().sum() % 256)).getBytes(StandardCharsets.US_ASCII);
     }
