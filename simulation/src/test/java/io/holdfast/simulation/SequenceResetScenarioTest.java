@@ -10,6 +10,7 @@ import io.holdfast.simulation.SessionVenue.Policy;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -208,6 +209,22 @@ class SequenceResetScenarioTest {
         venue.runForMs(3000);
         venue.fillOrder(1);
         venue.broker.sendMessage("5", "58=Bye");
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+
+        assertThat(venue.waitForMessage("34=2")).contains("|150=F|", "|97=Y|");
+    }
+
+    @Test
+    void takesNoDelayedLogoutForAConfirmationOfLaterReports() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.runForMs(3000);
+        venue.fillOrder(1);
+        venue.runForMs(4000);
+        venue.broker.setClockOffsetNs(-TimeUnit.SECONDS.toNanos(4));
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.broker.setClockOffsetNs(0);
         venue.closeDay();
 
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");

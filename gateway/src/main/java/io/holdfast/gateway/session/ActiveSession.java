@@ -70,6 +70,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final BrokerSocket socket;
     private final SessionOutput output;
     private final DeliveryTracker delivery;
+    private final SendingTimeEstimator sendingTimes;
     private final MessageEncoder encoder;
     private final KeepAliveSender keepAlive;
     private final OutboundSequence outbound;
@@ -119,6 +120,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = factory.createDeliveryTracker(logon);
+        sendingTimes = new SendingTimeEstimator(logon.request().sendingTimeNs(), nowNs);
         flow = factory.createOrderFlow(logon);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
@@ -396,9 +398,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
         if (message.getMsgType() != MsgTypes.LOGOUT) {
-            delivery.onBrokerMessage(clock.getNowNs());
+            delivery.onBrokerMessage(estimateSentNs(message));
         } else if (!outbound.hasSentLogout()) {
-            delivery.onBrokerLogout(clock.getNowNs());
+            delivery.onBrokerLogout(estimateSentNs(message));
         }
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
             delivery.onResendRequest();
@@ -554,6 +556,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             LOG.info("{} disconnected: {}", entry.getDefinition().senderCompId(), reason);
             startSettling();
         }
+    }
+
+    private long estimateSentNs(FixMessage message) {
+        return delivery.needsConfirmation()
+                ? sendingTimes.estimateSentNs(message.getTimestampNs(Tags.SENDING_TIME), clock.getNowNs())
+                : clock.getNowNs();
     }
 
     private long submitRequest(DirectBuffer buffer, int offset, int length) {

@@ -66,6 +66,10 @@ final class DeliveryTracker {
         return seqNumConfirmation.getPosition();
     }
 
+    boolean needsConfirmation() {
+        return confirmationDelayNs > 0;
+    }
+
     boolean hasBrokerResponded() {
         return hasBrokerResponded;
     }
@@ -84,9 +88,9 @@ final class DeliveryTracker {
     }
 
     /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */
-    void onBrokerMessage(long nowNs) {
+    void onBrokerMessage(long sentNs) {
         hasBrokerResponded = true;
-        confirmOutput(nowNs - confirmationDelayNs);
+        confirmOutput(sentNs - confirmationDelayNs);
     }
 
     /** An engine answers in sequence, so it has read all before the venue's TestRequest with {@code testRequestSeqNum}. */
@@ -108,9 +112,9 @@ final class DeliveryTracker {
     }
 
     /** Not for a Logout behind the venue's, which is no answer if the broker has skipped the TestRequest before that. */
-    void onBrokerLogout(long nowNs) {
+    void onBrokerLogout(long sentNs) {
         if (!isBrokerRecovering) {
-            confirmOutput(nowNs - LOGOUT_CONFIRMATION_DELAY_NS);
+            confirmOutput(sentNs - LOGOUT_CONFIRMATION_DELAY_NS);
         }
     }
 
