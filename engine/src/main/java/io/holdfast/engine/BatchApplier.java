@@ -173,7 +173,7 @@ final class BatchApplier {
                 applyMark(
                         clientId,
                         mark.wrapAndApplyHeader(buffer, offset, header).mark());
-            case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset);
+            case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset, /* isCopy= */ false);
             case FailoverDelayDecoder.TEMPLATE_ID -> {
                 if (state.version.isAtLeast(ClusterVersion.V3)) {
                     state.failoverDelays.addDelay(buffer, offset);
@@ -221,13 +221,13 @@ final class BatchApplier {
 
     private void applyForwardedCopy(long timestampNs, DirectBuffer buffer, int offset, int length) {
         if (MessageValidator.getValidTemplateId(buffer, offset, length) == HeldRequestDecoder.TEMPLATE_ID) {
-            applyHeldRequest(timestampNs, buffer, offset);
+            applyHeldRequest(timestampNs, buffer, offset, /* isCopy= */ true);
         } else {
             state.venue.recordMalformedMessage();
         }
     }
 
-    private void applyHeldRequest(long timestampNs, DirectBuffer buffer, int offset) {
+    private void applyHeldRequest(long timestampNs, DirectBuffer buffer, int offset, boolean isCopy) {
         int requestOffset =
                 held.wrapAndApplyHeader(buffer, offset, header).limit() + HeldRequestDecoder.requestHeaderLength();
         if (!state.version.isAtLeast(ClusterVersion.V2)
@@ -243,8 +243,12 @@ final class BatchApplier {
         boolean mayBeAnswered = state.heldRequests.mayLoadedRequestBeResent();
         boolean precedesClose = state.heldRequests.doesLoadedRequestPrecedeClose();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
-        boolean isReceivedToday = state.version.isAtLeast(ClusterVersion.V4)
-                && Receipt.getTimeNs(Math.max(Receipt.NONE, request.receipt())) >= state.dayCloser.getDayStartNs();
+        long receiveTimeNs = Receipt.getTimeNs(Math.max(Receipt.NONE, request.receipt()));
+        if (isCopy) {
+            listener.onCopyApplied(receiveTimeNs);
+        }
+        boolean isReceivedToday =
+                state.version.isAtLeast(ClusterVersion.V4) && receiveTimeNs >= state.dayCloser.getDayStartNs();
         boolean wasDuplicate = held.isClOrdIdInUseRaw() == Flag.TRUE.value() && !isReceivedToday;
         if (maxOrderId != HeldRequestTable.SETTLED && !wasDuplicate) {
             // The field is negative in a copy of schema version 2.

@@ -24,6 +24,9 @@ public interface EngineListener extends SessionListener {
     /** Called after the batch's reports, also if none of its requests was new. */
     default void onBatchApplied(int clientId) {}
 
+    /** A held request that another node than its gateway has forwarded. {@code receiveTimeNs} is by that gateway's clock. */
+    default void onCopyApplied(long receiveTimeNs) {}
+
     default void onSessionDefined(int sessionId, long version) {}
 
     default void onCommandApplied(long commandId, CommandOutcome outcome) {}

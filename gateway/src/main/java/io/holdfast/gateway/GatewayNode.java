@@ -231,7 +231,9 @@ public final class GatewayNode implements Agent {
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         records.doWork(nowNs);
-        client.setMayHaveCancels(copyLinks.hasUncommittedRequests() || scheduler.hasUncommittedCloses());
+        client.setMayHaveCancels(
+                copyLinks.hasUncommittedRequests() || scheduler.hasUncommittedCloses(),
+                scheduler.hasSettlingSessions());
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);
         workCount += scheduler.doWork(nowNs);

@@ -124,11 +124,7 @@ final class EngineAgent implements Agent {
         proposer = new Proposer(log, options.logSizes().maxEntryLength(), engine::isVersionServed);
         liveness = new GatewayLiveness(gatewayCount, environment.getClock().getNanoTime());
         lossGate = new GatewayLossGate(
-                config.matcherSettings().gatewayLostTimeout(),
-                engine,
-                replica,
-                liveness,
-                environment.getClock().getNanoTime());
+                config.matcherSettings().gatewayLostTimeout(), engine, replica, liveness, environment.getClock());
         recordExchange = new RecordExchange(
                 environment,
                 engine,
@@ -381,7 +377,13 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onCopyApplied(long receiveTimeNs) {
+            lossGate.onCopyApplied(receiveTimeNs);
+        }
+
+        @Override
         public void onBatchApplied(int clientId) {
+            lossGate.onGatewayProgress(clientId);
             gatewayOutput.onClientChanged(clientId);
         }
 

@@ -4,13 +4,17 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
-import io.holdfast.testsupport.KnownIssue;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Order X must be cancelled during an outage, and sells arrive at the other gateway every 10 ms across its end. */
 class OverdueCancelScenarioTest {
+    private static final int REPAIR_INDEX = 50;
+
+    private Runnable repairAction = () -> {};
+    private IntConsumer stepAction = _ -> {};
     private SessionVenue venue;
     private LinkConditions primaryLink = LinkConditions.IDEAL.withDelayNs(5 * MILLISECOND_NS);
 
@@ -66,13 +70,19 @@ class OverdueCancelScenarioTest {
 
     private void assertNoSellTrades() {
         venue.runForMs(4000);
-        for (int index = 0; index < 300; index++) {
+        for (int index = 0;
+                index < 300
+                        || (index < 3000
+                                && venue.getSeller().listMessages("150=0").isEmpty());
+                index++) {
+            stepAction.accept(index);
             venue.getSeller().sendMessage("D", "11=S" + index + "|55=SYM0|54=2|38=1|40=2|44=5|59=3");
             venue.runForMs(10);
-            if (index == 50) {
+            if (index == REPAIR_INDEX) {
                 venue.cluster.repairAll();
                 venue.cluster.matchers.forEach(matcher ->
                         venue.simulator.getNetwork().setLinkConditions(venue.primary, matcher.node, primaryLink));
+                repairAction.run();
             }
         }
 
@@ -90,6 +100,58 @@ class OverdueCancelScenarioTest {
         venue.runForMs(6000);
         venue.broker.closeConnection();
 
-        KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
+        assertNoSellTrades();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesCopiesOfMoreThanASecondFirst(boolean doesLeaderFail) {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ true);
+        sendFutileCancels(20_000);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(4000);
+        venue.waitForMessage("11=C");
+        venue.primary.kill();
+        venue.cluster.gateways.getFirst().isInService = false;
+        repairAction = () ->
+                venue.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(8 * MILLISECOND_NS));
+        stepAction = index -> {
+            if (doesLeaderFail && index == 200) {
+                venue.cluster.findLeader().orElseThrow().node.kill();
+            }
+        };
+
+        assertNoSellTrades();
+    }
+
+    @Test
+    void appliesTheDisconnectOfASessionWithAWaitingRequestFirst() {
+        startOutage(SessionVenue.Policy.CANCEL_ON_DISCONNECT, /* areMatchersPaused= */ true);
+        stepAction = index -> {
+            if (index == REPAIR_INDEX - 2) {
+                venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
+            } else if (index == REPAIR_INDEX - 1) {
+                venue.broker.closeConnection();
+            }
+        };
+
+        assertNoSellTrades();
+    }
+
+    @Test
+    void resumesTradingAlthoughAGatewayCannotCatchUp() {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
+        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(2_000_000);
+        sendFutileCancels(2000);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        stepAction = _ -> sendFutileCancels(40);
+
+        assertNoSellTrades();
+    }
+
+    private void sendFutileCancels(int cancelCount) {
+        for (int count = 0; count < cancelCount; count++) {
+            venue.broker.sendMessage("F", "11=F" + venue.broker.getNextSeqNum() + "|41=UNKNOWN|55=SYM0|54=1");
+        }
     }
 }

@@ -42,6 +42,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    /** Half of what the matchers take for an outage. */
+    private static final long MIN_OUTAGE_NS = 500_000_000L;
+
     private static final int BATCHES_PER_COMMIT = 8;
     private static final long MAX_BATCH_INTERVAL_NS = 1_000_000;
     private static final int SMOOTHED_COMMIT_COUNT = 16;
@@ -55,6 +58,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final MatcherLinks matchers;
     private final Recipient recipient = new Recipient();
     private final LeaderWaitClock waitClock = new LeaderWaitClock();
+    private final BacklogTracker backlog;
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
@@ -104,6 +108,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             GatewayMetrics metrics) {
         this.environment = environment;
         this.records = records;
+        backlog = new BacklogTracker(records);
         this.listener = listener;
         clientId = options.clientId();
         maxClusterVersion = options.maxClusterVersion();
@@ -224,8 +229,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /** After an outage, the leader lets such a gateway's records precede all orders. */
-    public void setMayHaveCancels(boolean mayHaveCancels) {
-        matchers.setMayHaveCancels(mayHaveCancels);
+    public void setMayHaveCancels(boolean mayHaveCancels, boolean hasSettlingSessions) {
+        // A slow link also delays the commits of a backlog, so only the leader's absence restarts the rounds.
+        if ((isLimitedToRecords ? getLeaderlessNs() : getStallNs()) >= MIN_OUTAGE_NS) {
+            backlog.onOutage();
+        }
+        // Behind a backlog of other records, the next cancel would be held too.
+        boolean hasBacklog =
+                mayHaveCancels || hasSettlingSessions || records.getUncommittedBytes() > MIN_RECORD_WINDOW_BYTES;
+        boolean isStreamComplete = records.isRecovered() && !hasSettlingSessions;
+        matchers.setMayHaveCancels(backlog.pollBacklog(hasBacklog, isStreamComplete, isLimitedToRecords));
     }
 
     public boolean isLimitedToRecords() {

@@ -85,6 +85,11 @@ public final class SessionScheduler {
         return !closingPositions.isEmpty();
     }
 
+    /** Tells whether a connection has ended whose closing record {@link #hasUncommittedCloses} does not cover yet. */
+    public boolean hasSettlingSessions() {
+        return sessions.size() > connectedCount;
+    }
+
     public boolean hasSessions() {
         return !sessions.isEmpty();
     }

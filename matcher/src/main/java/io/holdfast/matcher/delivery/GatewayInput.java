@@ -86,7 +86,7 @@ public final class GatewayInput implements LinkHandler {
     public void onLinkClosed(Link link, String reason) {
         GatewayLink gateway = getGateway(link);
         output.removeGateway(gateway);
-        liveness.setReachable(gateway.clientId, false);
+        liveness.onLinkClosed(gateway.clientId);
     }
 
     /** The echo leaves from this loop, so that the gateway's round trip includes a stalled engine. */

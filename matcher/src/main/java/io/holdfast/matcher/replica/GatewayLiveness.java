@@ -35,6 +35,7 @@ public final class GatewayLiveness {
     private long lastIterationNs;
     private long staleInputEndNs;
     private final BitSet idsWithCancels = new BitSet();
+    private final BitSet linkedIds = new BitSet();
 
     /** By gateway: the monotonic time of its last message that was not stale. */
     private final Long2LongHashMap freshInputTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
@@ -104,8 +105,19 @@ public final class GatewayLiveness {
         return clientId < reachableUntilNs.length && runningTimeNs < reachableUntilNs[clientId];
     }
 
+    public void onLinkClosed(int clientId) {
+        setReachable(clientId, false);
+        linkedIds.clear(clientId);
+    }
+
+    /** Tells whether the link of the gateway's last status is still open. */
+    boolean hasLink(int clientId) {
+        return linkedIds.get(clientId);
+    }
+
+    /** Returns the value of the gateway's last status, however old. */
     boolean mayHaveCancels(int clientId) {
-        return idsWithCancels.get(clientId) && isReachable(clientId);
+        return idsWithCancels.get(clientId);
     }
 
     public int countReachableGateways() {
@@ -120,6 +132,7 @@ public final class GatewayLiveness {
     public void recordStatus(int clientId, GatewayStatusDecoder status) {
         recordMessage(clientId);
         setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
+        linkedIds.set(clientId);
         idsWithCancels.set(clientId, status.mayHaveCancels() == Flag.TRUE);
         roundTripsNs[clientId] = Math.clamp(status.roundTripNs(), 0, MAX_ROUND_TRIP_NS);
         statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;

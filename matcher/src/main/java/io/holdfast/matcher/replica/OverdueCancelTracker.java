@@ -1,0 +1,100 @@
+package io.holdfast.matcher.replica;
+
+import io.holdfast.platform.Clock;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Tells whether held cancels or disconnects of the last outage are still being committed. The wait has no limit while they make
+ * progress. Every replica tracks it, so that it outlasts a leader change.
+ */
+final class OverdueCancelTracker {
+    /** A gateway that commits nothing for this long, as with a hung disk, is no longer awaited. */
+    private static final long PROGRESS_TIMEOUT_NS = 3_000_000_000L;
+
+    /** Lets a silent gateway dial again, or the holders of its copies forward the next ones. */
+    private static final long SILENCE_TIMEOUT_NS = 300_000_000L;
+
+    /** Bounds the wait for proposed copies, which may be those of a cut-off gateway's later cancels. */
+    private static final long COPY_COMMIT_TIMEOUT_NS = 1_000_000_000L;
+
+    private final GatewayLiveness liveness;
+    private final Clock clock;
+
+    /** By gateway: when its last request was applied. */
+    private final Long2LongHashMap progressTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** By gateway: when it was last known to be committing its backlog. */
+    private final Long2LongHashMap backlogTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private boolean isWaiting;
+    private long pollNs;
+    private long startNs;
+    private long gatewayAwaitedNs;
+    private long overdueCopyNs = Long.MIN_VALUE;
+
+    /** A copy is overdue if its request was received before this time. */
+    private long cutoffEpochNs;
+
+    OverdueCancelTracker(GatewayLiveness liveness, Clock clock) {
+        this.liveness = liveness;
+        this.clock = clock;
+    }
+
+    void startWaiting(long nowNs) {
+        isWaiting = true;
+        startNs = nowNs;
+        advanceCutoff(nowNs);
+    }
+
+    void onGatewayProgress(int clientId) {
+        if (isWaiting) {
+            progressTimesNs.put(clientId, pollNs);
+        }
+    }
+
+    void onCopyApplied(long receiveTimeNs) {
+        if (receiveTimeNs < cutoffEpochNs) {
+            overdueCopyNs = pollNs;
+        }
+    }
+
+    /** Once this has returned false under a leader, it does so until the next {@link #startWaiting}. */
+    boolean pollOverdueCancels(boolean hasLeader, boolean isCommittingCopies, long nowNs) {
+        pollNs = nowNs;
+        if (!isWaiting) {
+            return false;
+        }
+        long awaitedCount = IntStream.range(0, liveness.getGatewayCount())
+                .filter(clientId -> !liveness.isRetired(clientId) && pollGateway(clientId, nowNs))
+                .count();
+        if (awaitedCount > 0) {
+            advanceCutoff(nowNs);
+        }
+        boolean awaitsNextCopy = overdueCopyNs > nowNs - SILENCE_TIMEOUT_NS;
+        if (awaitsNextCopy && !hasLeader) {
+            overdueCopyNs = nowNs;
+        }
+        boolean hasOverdueCancels = awaitedCount > 0
+                || awaitsNextCopy
+                || (isCommittingCopies && nowNs - Math.max(gatewayAwaitedNs, overdueCopyNs) < COPY_COMMIT_TIMEOUT_NS);
+        isWaiting = hasOverdueCancels || !hasLeader;
+        return hasOverdueCancels;
+    }
+
+    private void advanceCutoff(long nowNs) {
+        gatewayAwaitedNs = nowNs;
+        cutoffEpochNs = clock.getEpochNanos();
+    }
+
+    private boolean pollGateway(int clientId, long nowNs) {
+        if (!liveness.mayHaveCancels(clientId)) {
+            return nowNs - startNs < SILENCE_TIMEOUT_NS && !liveness.wasHeardWithin(clientId, SILENCE_TIMEOUT_NS);
+        }
+        if (liveness.hasLink(clientId)
+                && nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS) {
+            backlogTimesNs.put(clientId, nowNs);
+        }
+        return nowNs - Math.max(startNs, backlogTimesNs.get(clientId)) < SILENCE_TIMEOUT_NS;
+    }
+}
