@@ -10,8 +10,15 @@ nodes, whose gateway had restarted, or whose broker had disconnected with cancel
 **Fix.** After an outage, the leader first grants a window for records only. That lasts while a reachable gateway reports an uncommitted
 registration, held request or closing record, while copies are being committed, and for 0.3 s if a gateway is silent.
 
-**Still open.** It ends after 1 s, so that one gateway's backlog cannot stop the venue. Later cancels still race with new orders.
+That wait first ended after 1 s, so later cancels still raced with new orders. It now lasts while the backlog makes progress:
 
-**Tests.** `OverdueCancelScenarioTest`. Its case with a backlog of more than a second is expected to fail.
+- Requests that become late meanwhile extend a gateway's backlog, so it drains in rounds. The gateway stops asking once a round is not a
+  tenth smaller than the previous one. One that commits nothing for 3 s is no longer awaited.
+- Copies are awaited while those of requests from before the end of that wait keep being applied. Every replica sees this in the log, so it
+  outlasts a leader change.
+- A disconnected session whose requests are still settling counts too. A model that checked the brokers' record also found that case.
 
-**Cost.** Orders resume up to 1 s later after an outage. A field in `GatewayStatus`. From cluster version 4.
+**Tests.** `OverdueCancelScenarioTest`.
+
+**Cost.** After an outage, all orders and Logons resume only once the slowest gateway has drained its backlog. A field in `GatewayStatus`. From
+cluster version 4.

@@ -26,7 +26,8 @@ class StorageBudgetTest {
     private static final int HEAVY_SESSION = 0;
     private static final int LIGHT_SESSION = TestCluster.SESSION_COUNT - 1;
 
-    private final TestCluster cluster = new TestCluster(null, RaftLog::new, StorageSettings.DEFAULT, ClusterVersion.LATEST);
+    private final TestCluster cluster =
+            new TestCluster(null, RaftLog::new, StorageSettings.DEFAULT, ClusterVersion.LATEST);
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
     private final int leader = cluster.waitForLeader();
     private final SimulatedNode smallNode = cluster.getNode((leader + 1) % TestCluster.MATCHER_COUNT);

@@ -3,12 +3,16 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.sbe.CheckpointDecoder;
+import io.holdfast.consensus.sbe.MessageHeaderDecoder;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.protocol.ClusterVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -137,9 +141,21 @@ class DamageScenarioTest {
     /** Returns each file up to its last ClOrdID. A log may grow after that. */
     private static Map<String, String> readOrderData(MatcherMember matcher, String pathPrefix) {
         Map<String, String> files = ScriptedVenue.readFiles(matcher);
+        // The segments before the log's start are free space, which a restarted matcher may reuse at once.
+        String firstSegment = findFirstLogSegment(files);
+        files.keySet().removeIf(path -> path.startsWith(LOG) && path.compareTo(firstSegment) < 0);
         // A matcher runs until it finds a lost report, and a new snapshot may replace its image and log meanwhile.
         files.keySet().removeIf(path -> pathPrefix.equals(REPORTS) && !path.startsWith(REPORTS));
         files.replaceAll((_, content) -> content.substring(0, content.lastIndexOf("ORDER-") + 1));
         return files;
+    }
+
+    private static String findFirstLogSegment(Map<String, String> files) {
+        byte[] bytes = files.getOrDefault("raft/checkpoint", "").getBytes(StandardCharsets.ISO_8859_1);
+        CheckpointDecoder checkpoint = new CheckpointDecoder()
+                .wrapAndApplyHeader(new UnsafeBuffer(bytes), Integer.BYTES, new MessageHeaderDecoder());
+        String path = "raft/%012d.log".formatted(checkpoint.startPosition() / checkpoint.segmentBytes());
+        assertThat(files.keySet()).contains(path);
+        return path;
     }
 }

@@ -10,6 +10,9 @@ public final class FirmAccount {
     /** How many answers that change no order a firm may have stored during one restriction. */
     static final int RESERVED_ANSWER_COUNT = 10_000;
 
+    /** A firm has a reserve at each gateway, and together they must not take a critical budget to exhaustion. */
+    private static final int CRITICAL_ANSWER_WEIGHT = 10;
+
     // A firm may read ahead by the larger of these. The second covers a waiting session's poll interval.
     private static final long BURST_REPORT_COUNT = 256;
     private static final long BURST_NS = 4_000_000L;
@@ -59,7 +62,9 @@ public final class FirmAccount {
 
     boolean tryReserveAnswer() {
         boolean hasReserve = reserveUseCount < RESERVED_ANSWER_COUNT && limits.tryReserveAnswer();
-        reserveUseCount += hasReserve ? 1 : 0;
+        if (hasReserve) {
+            reserveUseCount += limits.isCritical() ? CRITICAL_ANSWER_WEIGHT : 1;
+        }
         return hasReserve;
     }
 
