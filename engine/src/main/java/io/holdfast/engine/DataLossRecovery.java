@@ -24,12 +24,14 @@ final class DataLossRecovery {
     static void recordLoss(EngineState state, RecordDataLossDecoder command, long timestampNs) {
         LOG.warn("A forced recovery has kept the entries until {}", Instant.EPOCH.plusNanos(command.lastEntryTimeNs()));
         long elapsedNs = Math.max(timestampNs, command.recoveryTimeNs()) - ID_EPOCH_NS;
+        long lastKeptOrderId = state.matching.getControls().getLastOrderId();
         state.heldRequests.onDataLost(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
         state.matching
                 .getControls()
                 .suspendTrading(command.lastEntryTimeNs(), TimeUnit.NANOSECONDS.toMicros(elapsedNs));
         if (state.version.isAtLeast(ClusterVersion.V4)) {
             state.matching.getControls().setLatestDataLossTimeNs(command.lastEntryTimeNs());
+            state.matching.getControls().markLostOrderIds(lastKeptOrderId);
             state.gateways.addChange();
             endConnections(state);
         }
@@ -41,6 +43,8 @@ final class DataLossRecovery {
     static void onVersion4Activated(EngineState state) {
         boolean isSuspended = state.matching.getControls().getDataLossTimeNs() != 0;
         if (state.matching.getControls().hasSkippedIds()) {
+            // An earlier cluster version did not record where the lost OrderIDs start.
+            state.matching.getControls().markLostOrderIds(/* lastKeptOrderId= */ 0);
             state.gateways.addChange();
         }
         for (int sessionId = 0; isSuspended && sessionId < state.directory.getSessionCount(); sessionId++) {

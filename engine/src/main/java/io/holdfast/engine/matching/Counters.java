@@ -37,7 +37,11 @@ class Counters extends RegionView {
 
     /** Returns the OrderID after which today's are consecutive. */
     long getDenseOrderIdBase() {
-        return Math.max(getEndOfDayBarrier(), getLong(LAST_SKIPPED_ORDER_ID));
+        return Math.max(getEndOfDayBarrier(), getLastSkippedOrderId());
+    }
+
+    long getLastSkippedOrderId() {
+        return getLong(LAST_SKIPPED_ORDER_ID);
     }
 
     /** Returns how many OrderIDs {@link #raiseIds} has left out. */

@@ -31,6 +31,7 @@ final class MatchingState {
     final SessionOrders sessionOrders;
     final CancelBarriers barriers;
     final HeldCancelTargets heldCancelTargets;
+    final LostOrderIds lostOrderIds;
     final SelfTradeCancels selfTradeCancels;
     final SweepQueue sweepQueue;
     final DepthIndex depthIndex;
@@ -61,6 +62,7 @@ final class MatchingState {
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
+        lostOrderIds = new LostOrderIds(memory);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
@@ -96,6 +98,7 @@ final class MatchingState {
         // A shard runs only while no barrier is unswept, so it can read empty tables.
         barriers = new CancelBarriers(cacheMemory, policies, orders, counters);
         heldCancelTargets = shared.heldCancelTargets;
+        lostOrderIds = shared.lostOrderIds;
         selfTradeCancels = shared.selfTradeCancels;
         sweepQueue = shared.sweepQueue;
         depthIndex = shared.depthIndex;

@@ -326,6 +326,9 @@ class RequestHandler {
      */
     private int findNamedOrder(Request request, Text text, int hash) {
         int order = findOrderOfEarlierRequest(request, text, hash);
+        if (request.noticeOrderId != 0 && isNoticeOrderLost(request)) {
+            return 0;
+        }
         if (request.noticeOrderId != 0
                 && !isNoticeOrFinishedOrder(request, order)
                 && !isUsedWithoutOrder(request, text, hash)) {
@@ -340,6 +343,11 @@ class RequestHandler {
             }
         }
         return order != 0 ? order : findOrderOfEarlierRequest(request, text, ClOrdIds.toReusableHash(hash));
+    }
+
+    private boolean isNoticeOrderLost(Request request) {
+        return state.lostOrderIds.containsOrderId(request.noticeOrderId)
+                && state.heldCancelTargets.findOrder(request.sessionId, request.noticeOrderId) == 0;
     }
 
     /** A request in order lacks no predecessor, so its notice has then followed a duplicate of {@code text}. */

@@ -36,6 +36,15 @@ public final class VenueControls {
         }
     }
 
+    public long getLastOrderId() {
+        return state.counters.getLastOrderId();
+    }
+
+    /** Takes the OrderIDs after {@code lastKeptOrderId}, up to the last one that {@link #suspendTrading} has skipped, for lost. */
+    public void markLostOrderIds(long lastKeptOrderId) {
+        state.lostOrderIds.addRange(lastKeptOrderId + 1, state.counters.getLastSkippedOrderId());
+    }
+
     public boolean hasSkippedIds() {
         return state.counters.getSkippedOrderIdCount() > 0;
     }

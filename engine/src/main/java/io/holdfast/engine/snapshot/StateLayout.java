@@ -50,7 +50,7 @@ public final class StateLayout {
                 """);
         addRegions(new Region(1, ClusterVersion.V4), """
                 definition-revision gateways.addresses venue.config-time venue.gateway-time
-                archive.dates matching.latestDataLossTime
+                archive.dates matching.latestDataLossTime matching.lostOrderIds
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.lost-clients sessions.outage-phases sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates
