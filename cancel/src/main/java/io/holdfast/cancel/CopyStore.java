@@ -73,6 +73,11 @@ public final class CopyStore {
         }
     }
 
+    /** Stores requests of this node's own journal. Of batches that are written together, only the last has {@code onStored} run. */
+    public void addBatch(int gatewayIndex, byte[] batch, Runnable onStored) {
+        activateForwarder(gatewayIndex, _ -> 0).spool.addBatch(batch, onStored);
+    }
+
     /** Handles a HeldCopiesCommitted. */
     public void onCommitted(DirectBuffer buffer, int offset, int length) {
         requireLayout(COMMITTED_LAYOUT, buffer, offset, length);

@@ -115,7 +115,38 @@ class HeldCopyScenarioTest {
         waitUntilRestingOrderCount(0);
         broker.logOn(true);
 
-        KnownIssue.expectFailure("but was \"C0\"", () -> assertOutcomes("C0", "C1", "C2"));
+        assertOutcomes("C0", "C1", "C2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {SessionVenue.PRIMARY, SessionVenue.BACKUP})
+    void appliesTheCancelsAfterADestroyedOneWithoutACopyBeforeTheLogonReply(boolean isAtBackup) {
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        destroyFirstCancelInJournal();
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        simulator.runFor(SECOND_NS);
+        origin.powerOff();
+        cluster.repairAll();
+        cluster.waitUntilLive();
+
+        broker.tryLogOn(isAtBackup, 1, "141=Y");
+        broker.sendMessage("H", "11=O2|55=SYM0|54=1");
+
+        assertOutcomes("C1", "C2");
+        assertThat(broker.listMessages("150=I")).singleElement().asString().contains("|39=4|");
+    }
+
+    @Test
+    void submitsTheCancelsAfterADestroyedOneIfTheDiskHasNoRoomForTheirCopies() {
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        destroyFirstCancelInJournal();
+        origin.start();
+        origin.getDisk().setFull(true);
+
+        startOtherNodes();
+
+        waitUntilRestingOrderCount(1);
     }
 
     @Test
@@ -334,6 +365,13 @@ class HeldCopyScenarioTest {
         assertThat(broker.listMessages("150=4"))
                 .map(message -> SessionVenue.getField(message, 11))
                 .containsExactly(expectedClOrdIds);
+    }
+
+    private void destroyFirstCancelInJournal() {
+        broker.disconnect();
+        origin.kill();
+        String journal = ScriptedVenue.readFiles(cluster.gateways.getFirst()).getOrDefault("journal", "");
+        origin.getDisk().corruptByte("journal", journal.indexOf("SYM0"));
     }
 
     private void holdCancel(int orderIndex) {

@@ -43,6 +43,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final RecordStream records;
     private final CopySender sender;
     private final CopyStore store;
+    private final DamagedJournalCopier journalCopier;
     private final CopyPoller poller;
     private final InputPoller inputPoller;
     private final InputSource inputSource;
@@ -76,6 +77,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         this.records = records;
         this.sender = sender;
         store = new CopyStore(environment, gateways.countMembers(), this);
+        journalCopier = new DamagedJournalCopier(records, store, client.getClientId());
         poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
         inputPoller = new InputPoller(poller);
         // The next gateway is the backup of this one's sessions, and the previous one the primary of those moved here.
@@ -109,7 +111,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         sender.doWork(hasLeader(), nowNs);
         store.doWork(nowNs);
         // The held requests after the journal's damage must not overtake the copies of those that it has destroyed.
-        if (!records.isWaitingAtDamage() || !hasLeader()) {
+        if (!records.isWaitingAtDamage() || !hasLeader() || journalCopier.continueCopying(nowNs)) {
             damageWaitStartNs = nowNs;
         } else if (poller.pollNodes(
                 client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)) {
@@ -190,6 +192,13 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     }
 
     private CommitProgress getProgress(int gatewayIndex) {
-        return gatewayIndex == client.getClientId() ? sender.getProgress() : store.expediteCopies(gatewayIndex);
+        CommitProgress copies = store.expediteCopies(gatewayIndex);
+        if (gatewayIndex != client.getClientId()
+                || (records.isRecovered() && copies.position() < copies.endPosition())) {
+            return copies;
+        }
+        // The store has copies of this gateway only from a damaged journal.
+        CommitProgress own = sender.getProgress();
+        return new CommitProgress(own.position(), own.endPosition(), copies.deferredSessionIds());
     }
 }

@@ -50,8 +50,8 @@ public final class HeldReserve {
         worker = environment.createWorker("held-reserve");
         nextResetNs = environment.getClock().getNanoTime();
         try {
-            endOffset = file.readBatches(batch -> Messages.splitItems(batch)
-                    .forEach(request -> endPosition = records.append(request, 0, request.capacity())));
+            endOffset = file.readBatches(batch ->
+                    Messages.splitItems(batch).forEach(request -> endPosition = records.appendRecovered(request)));
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot read the file {}: {}", ReserveFile.PATH, e.getMessage());
         }

@@ -37,6 +37,7 @@ public final class RecordStream {
     private final ByteQueue unreleased;
     private final UnsafeBuffer markBuffer = new UnsafeBuffer(new byte[HEADER_LENGTH + JournalMarkEncoder.BLOCK_LENGTH]);
     private final JournalMarkEncoder markEncoder = new JournalMarkEncoder();
+    private long recoveredEndPosition;
     private long transmitPosition;
     private long committedPosition;
     private long releaseLimit = NEVER;
@@ -72,6 +73,7 @@ public final class RecordStream {
         unreleased = new ByteQueue(4096, journal.getRecovered().endPosition());
         transmitPosition = journal.getRecovered().startPosition();
         committedPosition = transmitPosition;
+        recoveredEndPosition = unreleased.getTail();
         lastJournalWriteNs = environment.getClock().getNanoTime();
         markEncoder.wrapAndApplyHeader(markBuffer, 0, new MessageHeaderEncoder());
     }
@@ -135,6 +137,12 @@ public final class RecordStream {
         return unreleased.getTail();
     }
 
+    /** Like {@link #append}, for a request that the previous process stored outside the journal. It must precede any other. */
+    public long appendRecovered(DirectBuffer request) {
+        recoveredEndPosition = append(request, 0, request.capacity());
+        return recoveredEndPosition;
+    }
+
     /** Journals the entries so far without first waiting for their commit, which the caller knows to be late. */
     public void skipCommitWait() {
         urgentPosition = unreleased.getTail();
@@ -148,8 +156,7 @@ public final class RecordStream {
             if (isAtDamage()) {
                 return false;
             }
-            ByteQueue source =
-                    transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
+            ByteQueue source = readEntriesToTransmit();
             if (source.isEmpty()) {
                 return false;
             }
@@ -181,7 +188,21 @@ public final class RecordStream {
 
     /** Tells whether all entries before the journal's damage are committed, and those after it await {@link #passDamage}. */
     public boolean isWaitingAtDamage() {
-        return isAtDamage() && committedPosition >= transmitPosition;
+        return isAtDamage() && committedPosition >= journal.getRecovered().damagePosition();
+    }
+
+    /** Returns the next entries of the previous process, or none until they are read. Requires {@link #isWaitingAtDamage}. */
+    public DirectBuffer readUntransmittedEntries() {
+        ByteQueue source = readEntriesToTransmit();
+        return source.isEmpty()
+                ? new UnsafeBuffer()
+                : new UnsafeBuffer(source.getBuffer(), source.getOffset(transmitPosition), (int)
+                        (Math.min(source.getTail(), recoveredEndPosition) - transmitPosition));
+    }
+
+    /** Leaves the first {@code byteCount} bytes of {@link #readUntransmittedEntries} out of the transmission. */
+    public void skipEntries(int byteCount) {
+        transmitPosition += byteCount;
     }
 
     public void passDamage() {
@@ -230,7 +251,13 @@ public final class RecordStream {
     }
 
     private boolean isAtDamage() {
-        return !mayPassDamage && journal.getRecovered().isAfterDamage(transmitPosition);
+        return !mayPassDamage
+                && transmitPosition >= journal.getRecovered().damagePosition()
+                && transmitPosition < recoveredEndPosition;
+    }
+
+    private ByteQueue readEntriesToTransmit() {
+        return transmitPosition >= unreleased.getHead() ? unreleased : journal.readEntries(transmitPosition);
     }
 
     /** After lost entries, a sequence record or a request would contradict the numbering or skip their inbound numbers. */
