@@ -2,7 +2,6 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An outage starts at the reply to a Logon with 141=Y. Expiry reports are undelivered, and then a fill of 1 on order X. */
@@ -21,13 +20,15 @@ class LogonBacklogNoticeScenarioTest {
     void includesNoUnreportedFillInTheNoticeIfTheBacklogExceeds8MiB() {
         logOnAndStartOutage(50_000);
 
-        long cumQty = requestNoticeCumQty();
+        broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(2000);
+        assertThat(broker.listMessages("14=1")).isEmpty();
 
-        long fillCount = countFillsBeforeNotice();
-        KnownIssue.expectFailure("but was: 1L", () -> assertThat(cumQty).isEqualTo(fillCount));
         venue.endFaults();
         venue.runForMs(3000);
-        assertThat(broker.listMessages("150=F")).hasSize(1);
+        assertThat(broker.listMessages("14=1"))
+                .map(message -> SessionVenue.getField(message, 150))
+                .containsExactly("F", "4");
     }
 
     private void logOnAndStartOutage(int expiredOrderCount) {

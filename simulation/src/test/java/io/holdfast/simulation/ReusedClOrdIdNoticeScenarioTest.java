@@ -251,7 +251,9 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         assertResponse("F", "11=K|41=UNKNOWN" + BUY, "35=9");
         logOnAndStopLoading();
         broker.sendMessage("F", "11=K|41=X" + BUY);
-        assertNotices("41=K", "K");
+        broker.sendMessage("F", "11=C|41=K" + BUY);
+        simulator.runFor(2 * SECOND_NS);
+        assertThat(broker.listMessages("11=C")).noneMatch(message -> message.contains("|37=1|"));
 
         endOutage();
 
@@ -261,16 +263,40 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     @Test
     void describesTheFirstUseOfAnEvictedClOrdIdAfterItsDuplicate() {
         evictFinishedOrders();
-        cutOffPrimary();
-        refuseReplace("SELL", "X");
-        assertResponse("F", "11=C|41=SELL|55=SYM0|54=2", "150=6");
-        String noticeOrderId = SessionVenue.getField(broker.listMessages("11=C").getFirst(), 37);
-        endOutage();
+        cluster.matchers.subList(0, 2).forEach(matcher -> matcher.node.kill());
         simulator.runFor(SECOND_NS);
+        refuseReplace("SELL", "X");
 
-        assertLastMessage("11=C", "35=9|37=2");
-        KnownIssue.expectFailure(
-                "but was: \"1\"", () -> assertThat(noticeOrderId).isEqualTo("2"));
+        assertNotices("37=2|14=30|151=0", "SELL");
+    }
+
+    @Test
+    void describesNoOrderThroughTheDuplicateOfAnEvictedClOrdId() {
+        evictFinishedOrders();
+        cutOffPrimary();
+        refuseReplace("UNUSED", "X");
+        assertNotices(OPEN_STATE, "UNUSED");
+
+        assertDuplicateLeadsToFirstOrder();
+    }
+
+    @Test
+    void describesNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet() {
+        logOnAndStopLoading();
+
+        assertDuplicateLeadsToFirstOrder();
+    }
+
+    @Test
+    void describesNoOrderThroughTheDuplicateOfAClOrdIdThatTheLoadHadNoRoomFor() {
+        evictFinishedOrders();
+        logOn(false, false);
+        simulator.runFor(2 * SECOND_NS);
+        cutOffPrimary();
+        refuseReplace("UNUSED", "X");
+        assertNotices(OPEN_STATE, "UNUSED");
+
+        assertDuplicateLeadsToFirstOrder();
     }
 
     @Test
@@ -314,10 +340,26 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
 
         startCopyHolder();
 
-        String outcomeOrderId =
-                SessionVenue.getField(broker.listMessages("11=CANCEL-X").getLast(), 37);
-        KnownIssue.expectFailure(
-                "but was: \"1\"", () -> assertThat(outcomeOrderId).isEqualTo("NONE"));
+        assertLastMessage("11=CANCEL-X", "35=9|37=NONE");
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+    }
+
+    /** Every response to the cancels of a duplicate, and of a replace that names it, must have the first order's OrderID. */
+    private void assertDuplicateLeadsToFirstOrder() {
+        refuseReplace("SELL", "X");
+        refuseReplace("K", "SELL");
+        broker.sendMessage("F", "11=C1|41=SELL|55=SYM0|54=2");
+        broker.sendMessage("F", "11=C2|41=K|55=SYM0|54=2");
+        simulator.runFor(2 * SECOND_NS);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        for (String clOrdIdField : List.of("11=C1", "11=C2")) {
+            assertThat(broker.listMessages(clOrdIdField))
+                    .map(message -> SessionVenue.getField(message, 37))
+                    .containsOnly("2");
+            assertLastMessage(clOrdIdField, "35=9");
+        }
     }
 
     /** A forced recovery loses a second order X and reopens the first. Only the stopped backup has the second one's cancel. */

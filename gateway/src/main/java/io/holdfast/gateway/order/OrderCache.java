@@ -18,6 +18,8 @@ public final class OrderCache {
     private final long seed;
     private final LongSupplier firmOrderCount;
     private boolean isReleased;
+    private boolean isLoading;
+    private boolean hasLinkedDuplicate;
 
     /** Creates the cache of a firm's only session. */
     public OrderCache(OrderTable table) {
@@ -68,6 +70,7 @@ public final class OrderCache {
     public void putOrder(long key, OrderState state, boolean finished, long nowNs) {
         if (!finished && !isWithinShare() && !containsOrder(key)) {
             owner.hasDroppedOrders = true;
+            owner.dropDayStartNs = Long.MIN_VALUE;
         } else if (!isReleased) {
             table.putOrder(owner, key, state, finished, nowNs);
         }
@@ -102,6 +105,39 @@ public final class OrderCache {
 
     void removePendingReuse(long key, long nowNs) {
         table.removePendingReuse(owner, key, nowNs);
+    }
+
+    /** Tells whether the order of {@code key} has an alias. */
+    boolean hasSeveralKeys(long key) {
+        return table.hasSeveralKeys(owner, key);
+    }
+
+    /** Takes note of a ClOrdID that is in use, without its order. Eviction does the same. */
+    void addMissingKey(long key) {
+        table.addMissingKey(owner, key);
+    }
+
+    /** Returns true for each key of {@link #addMissingKey}, and rarely for another. */
+    boolean mayBeMissing(long key) {
+        return table.mayBeMissing(owner, key);
+    }
+
+    /** {@code isLoading} says that the matchers have yet to list some of the session's ClOrdIDs. */
+    public void setLoading(boolean isLoading) {
+        this.isLoading = isLoading;
+    }
+
+    boolean isLoading() {
+        return isLoading;
+    }
+
+    void onDuplicateLinked() {
+        hasLinkedDuplicate = true;
+    }
+
+    /** Tells whether a pending or refused request may have passed for the first use of its ClOrdID, although it is a duplicate. */
+    boolean mayHaveLinkedDuplicate() {
+        return isLoading || hasLinkedDuplicate;
     }
 
     public long getOpenOrderCount() {

@@ -103,7 +103,11 @@ final class OrderRecords {
 
     /** Returns false for a free record and for a redirect. */
     boolean holdsOrder(int record) {
-        return (int) getField(record, OWNER_AND_REFERENCE_COUNT) != 0 && !isRedirect(record);
+        return getReferenceCount(record) != 0 && !isRedirect(record);
+    }
+
+    int getReferenceCount(int record) {
+        return (int) getField(record, OWNER_AND_REFERENCE_COUNT);
     }
 
     int getOwner(int order) {

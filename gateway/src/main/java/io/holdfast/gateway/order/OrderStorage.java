@@ -5,6 +5,7 @@ import static io.holdfast.gateway.order.KeyEntries.TICK_BITS;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -50,12 +51,17 @@ final class OrderStorage {
     /** Fits an epoch time between the rank and the index of a priority. */
     private static final int FINISH_PRIORITY_SHIFT = 27;
 
+    /** The filter of missing keys takes this fraction of the budget, on top of it. */
+    private static final int FILTER_BUDGET_DIVISOR = 8;
+
     private final OrderRecords records;
     private final long[][] shards = new long[1 << SHARD_BITS][];
     private final int[] entryCounts = new int[1 << SHARD_BITS];
     private final Int2ObjectHashMap<OrderOwner> owners = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap aliasCountsByOwner = new Int2IntCounterMap(0);
     private final int maxShardSlots;
+    private final MissingKeyFilter missingKeys;
+    private LongSupplier dayStartNs = () -> 0;
     private long[] scratch = new long[0];
     /** For each entry in {@link #scratch}, a number that sorts in eviction order and ends with the entry's index. */
     private long[] priorities = new long[0];
@@ -66,9 +72,24 @@ final class OrderStorage {
 
     OrderStorage(OrderRecords records, long maxBytes) {
         this.records = records;
+        missingKeys = new MissingKeyFilter(maxBytes / FILTER_BUDGET_DIVISOR);
         maxShardSlots = Math.clamp(maxBytes / shards.length / BYTES_PER_SLOT, MIN_SLOTS, 1 << SLOT_BITS);
         // A shard of one slot is rebuilt before its first entry is written.
         Arrays.fill(shards, new long[ENTRY_LONGS]);
+    }
+
+    void setDayStartSupplier(LongSupplier dayStartNs) {
+        this.dayStartNs = dayStartNs;
+    }
+
+    void addMissingKey(OrderOwner owner, long key) {
+        owner.hasMissingKeys = true;
+        missingKeys.addKey(key, dayStartNs.getAsLong());
+    }
+
+    boolean mayBeMissing(OrderOwner owner, long key) {
+        long startNs = dayStartNs.getAsLong();
+        return owner.dropDayStartNs < startNs || (owner.hasMissingKeys && missingKeys.mayContainKey(key, startNs));
     }
 
     long getMaxOpenOrderCount() {
@@ -149,7 +170,7 @@ final class OrderStorage {
         for (int index = 0; index < validCount; index++) {
             int source = getScratchSlot(index);
             if (index < evictedCount) {
-                evictEntry(KeyEntries.getRecord(scratch, source));
+                evictEntry(KeyEntries.getKey(scratch, source), KeyEntries.getRecord(scratch, source));
             } else {
                 int slot = KeyEntries.findSlot(shard, KeyEntries.getKey(scratch, source));
                 System.arraycopy(scratch, source, shard, slot, ENTRY_LONGS);
@@ -196,11 +217,15 @@ final class OrderStorage {
         return rank << RANK_SHIFT | ((1L << TICK_BITS) - 1 - KeyEntries.getAgeTicks(shard, slot, nowNs)) << SLOT_BITS;
     }
 
-    private void evictEntry(int record) {
+    private void evictEntry(long key, int record) {
         int order = records.resolveOrder(record);
         OrderOwner owner = Objects.requireNonNull(owners.get(records.getOwner(order)));
+        if (records.isOpen(order) || records.getFinishTimeNs(order) >= dayStartNs.getAsLong()) {
+            addMissingKey(owner, key);
+        }
         if (records.isOpen(order)) {
             owner.hasDroppedOrders = true;
+            owner.dropDayStartNs = Math.min(owner.dropDayStartNs, dayStartNs.getAsLong());
         } else {
             owner.evictedFinishTimeNs = Math.max(owner.evictedFinishTimeNs, records.getFinishTimeNs(order));
             evictedFinishTimeNs = Math.max(evictedFinishTimeNs, owner.evictedFinishTimeNs);

@@ -2,6 +2,8 @@ package io.holdfast.gateway.order;
 
 import static io.holdfast.gateway.order.OrderRecords.NO_RECORD;
 
+import java.util.function.LongSupplier;
+
 /**
  * The entries of every {@link OrderCache} of a gateway: one record for each order, to which the keys of all its ClOrdIDs refer.
  * One table has a steady size, whereas thousands of small ones would each grow with every new peak of their own. See
@@ -25,6 +27,11 @@ public final class OrderTable {
     public OrderTable(long seed, long maxBytes) {
         this.seed = seed;
         storage = new OrderStorage(records, maxBytes);
+    }
+
+    /** {@code dayStartNs} supplies the time of the last reported close, which has freed the ClOrdIDs of finished orders. */
+    public void setDayStartSupplier(LongSupplier dayStartNs) {
+        storage.setDayStartSupplier(dayStartNs);
     }
 
     public long getOpenOrderCount() {
@@ -72,6 +79,18 @@ public final class OrderTable {
     /** Returns a number that all keys of one order share, or 0 if {@code key} leads to none. */
     int getOrderHandle(OrderOwner owner, long key) {
         return isOrderIdKey(key) ? orderIds.findOrder(owner.id, key >>> 1) : selectOrder(owner, key);
+    }
+
+    boolean hasSeveralKeys(OrderOwner owner, long key) {
+        return records.getReferenceCount(getOrderHandle(owner, key)) > 1;
+    }
+
+    void addMissingKey(OrderOwner owner, long key) {
+        storage.addMissingKey(owner, toStoredKey(owner, key));
+    }
+
+    boolean mayBeMissing(OrderOwner owner, long key) {
+        return storage.mayBeMissing(owner, toStoredKey(owner, key));
     }
 
     AliasType getAliasType(OrderOwner owner, long key) {

@@ -74,7 +74,7 @@ public final class OrderTracker {
      */
     public boolean loadOrder(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        long key = readKey(cache, report);
+        long key = readListedKey(cache, report);
         if (!cache.containsOrder(key)) {
             readState(report);
             // A listed order has the time of the replica's own clock.
@@ -83,6 +83,26 @@ public final class OrderTracker {
         }
         addListedAlias(cache, key, report, nowNs);
         return report.leavesQuantity() == 0;
+    }
+
+    /** Like {@link #loadOrder}, for a table without room: takes note only that the order's ClOrdIDs are in use. */
+    public void loadMissingKeys(OrderCache cache, DirectBuffer buffer, int offset) {
+        ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        cache.addMissingKey(readListedKey(cache, report));
+        if (report.origClOrdIdLength() > 0) {
+            cache.addMissingKey(readListedKey(cache, report));
+        }
+    }
+
+    private long readListedKey(OrderCache cache, ReportDecoder report) {
+        long key = readKey(cache, report);
+        if (cache.isLoading()
+                && report.reason() != Reason.EXPIRED
+                && isPendingOrRefused(cache, key)
+                && !leadsToOrder(cache, key, report.orderId())) {
+            cache.onDuplicateLinked();
+        }
+        return key;
     }
 
     /**
@@ -100,7 +120,7 @@ public final class OrderTracker {
     }
 
     private void addListedAlias(OrderCache cache, long key, ReportDecoder report, long nowNs) {
-        long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
+        long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readListedKey(cache, report);
         if (aliasKey != 0 && !findCurrentOrder(cache, aliasKey) && leadsToOrder(cache, key, report.orderId())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
@@ -126,6 +146,9 @@ public final class OrderTracker {
         if (isInUse(cache, key)) {
             return false;
         }
+        if (mayBeMissing(cache, key)) {
+            return true;
+        }
         if (request.requestType() == RequestType.REPLACE) {
             linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
         } else {
@@ -146,6 +169,17 @@ public final class OrderTracker {
         return cache.hasEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
+    /** Tells whether {@code cache} has evicted, dropped or not yet loaded a ClOrdID of the current trading day. */
+    public boolean mayLackClOrdIds(OrderCache cache) {
+        return cache.isLoading() || cache.hasDroppedOrders() || hasEvictedTodaysOrders(cache);
+    }
+
+    /** Tells whether only the matchers know where the ClOrdID of {@code request} leads. */
+    public boolean hasMissingClOrdId(OrderCache cache, OrderRequestDecoder request) {
+        request.sbeRewind().wrapClOrdId(clOrdId);
+        return mayBeMissing(cache, computeKey(cache, clOrdId));
+    }
+
     /** Tells whether {@link #hasEvictedTodaysOrders} holds for any session, and so may soon hold for {@code cache}. */
     public boolean isTableEvicting(OrderCache cache) {
         return cache.hasTableEvictedOrdersSince(dayStartNs.getAsLong());
@@ -162,17 +196,46 @@ public final class OrderTracker {
         return findCurrentOrder(cache, computeTargetKey(cache, request)) ? state.orderId : 0;
     }
 
-    /** Tells whether {@code request} is a cancel or replace of an order that {@code cache} lacks. */
-    public boolean namesUnknownOrder(OrderCache cache, OrderRequestDecoder request) {
-        request.sbeRewind().skipClOrdId();
-        request.wrapOrigClOrdId(origClOrdId);
-        request.sbeRewind();
-        RequestType type = request.requestType();
-        return (type == RequestType.CANCEL || type == RequestType.REPLACE)
-                && !findCurrentOrder(cache, computeTargetKey(cache, request));
+    /**
+     * Tells whether the notice of {@code request} needs an order that only the matchers may have. With {@code mayLackAnyKey},
+     * that holds for each cancel or replace of an order that {@code cache} lacks.
+     */
+    public boolean mayLackOrder(OrderCache cache, OrderRequestDecoder request, boolean mayLackAnyKey) {
+        long key = computeNoticeKey(cache, request);
+        boolean isIncomplete = request.requestType() == RequestType.NEW_ORDER ? cache.isLoading() : mayLackAnyKey;
+        return key != 0 && (isIncomplete || cache.mayBeMissing(key)) && !findCurrentOrder(cache, key);
     }
 
-    /** Takes note of a committed request that gets no notice, and whose report is still to come. */
+    /** Tells whether the notice of {@code request} would rely on an earlier request that may be a duplicate. */
+    public boolean mayFollowDuplicate(OrderCache cache, OrderRequestDecoder request) {
+        long key = cache.mayHaveLinkedDuplicate() ? computeNoticeKey(cache, request) : 0;
+        return key != 0 && isPendingOrRefused(cache, key);
+    }
+
+    /** Tells whether the order of the notice of {@code request} may have been filled, replaced or ended since its acknowledgement. */
+    public boolean mayNameChangedOrder(OrderCache cache, OrderRequestDecoder request) {
+        long key = computeNoticeKey(cache, request);
+        return key != 0
+                && findCurrentOrder(cache, key)
+                && state.orderId != 0
+                && (state.leavesQuantity != state.orderQuantity
+                        || cache.hasSeveralKeys(key)
+                        || cache.hasDroppedOrders());
+    }
+
+    /** Returns the key of the earlier order that the notice of {@code request} describes, or 0. It rewinds {@code request}. */
+    private long computeNoticeKey(OrderCache cache, OrderRequestDecoder request) {
+        request.sbeRewind().wrapClOrdId(clOrdId);
+        request.wrapOrigClOrdId(origClOrdId);
+        request.sbeRewind();
+        return switch (request.requestType()) {
+            case CANCEL, REPLACE -> computeTargetKey(cache, request);
+            case NEW_ORDER -> request.possResend() == Flag.TRUE ? computeKey(cache, clOrdId) : 0;
+            default -> 0;
+        };
+    }
+
+    /** Takes note of a request that gets no notice, and whose report is still to come. */
     public void trackUnreportedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
         request.wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
@@ -215,6 +278,7 @@ public final class OrderTracker {
         trackRequest(cache, request, nowNs);
         long key = computeKey(cache, clOrdId);
         if (!cache.containsOrder(key)
+                && !cache.mayBeMissing(key)
                 && request.requestType() != RequestType.NEW_ORDER
                 && request.possDup() != Flag.TRUE) {
             putKeyWithoutOrder(cache, key, request, nowNs);
@@ -293,6 +357,9 @@ public final class OrderTracker {
             cache.addPendingReuse(key, nowNs);
             return;
         }
+        if (mayBeMissing(cache, key)) {
+            return;
+        }
         switch (request.requestType()) {
             case NEW_ORDER -> {
                 setUnreportedState(request);
@@ -321,7 +388,19 @@ public final class OrderTracker {
             cache.addAlias(key, type, targetKey, nowNs);
         } else {
             cache.removeKey(key, nowNs);
+            if (mayLackClOrdIds(cache) || cache.mayBeMissing(targetKey)) {
+                cache.addMissingKey(key);
+            }
         }
+    }
+
+    /** A request with such a ClOrdID may be a duplicate, so it must not make the ClOrdID lead to its own order. */
+    private boolean mayBeMissing(OrderCache cache, long key) {
+        return cache.mayBeMissing(key) && !findCurrentOrder(cache, key);
+    }
+
+    private boolean isPendingOrRefused(OrderCache cache, long key) {
+        return cache.containsOrder(key) && (isPending(cache, key) || cache.getAliasType(key) == AliasType.REUSABLE);
     }
 
     /** Fills {@link #state} and returns true, unless the order is unknown or a reported close has removed it. */

@@ -284,6 +284,7 @@ final class LateResponder {
         return request.requestType() == RequestType.NEW_ORDER
                 && isVersion4Active()
                 && (orderTracker.hasKnownClOrdId(orders.getCache(), request)
+                        || orderTracker.hasMissingClOrdId(orders.getCache(), request)
                         || !orders.hasAllOpenOrders(outbound.getReportIndex()));
     }
 
@@ -297,7 +298,8 @@ final class LateResponder {
         if (isInUse && !isVersion4Active()) {
             return;
         }
-        orders.onRefusalHeld(outbound.getNextSeqNum(), isInUse);
+        orders.onRefusalHeld(
+                outbound.getNextSeqNum(), isInUse || orderTracker.hasMissingClOrdId(orders.getCache(), request));
         if (client.getActiveVersion() < ClusterVersion.V3) {
             orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
             return;
@@ -324,10 +326,10 @@ final class LateResponder {
                 .limit();
     }
 
-    /** Returns 0 if the cache may lack the order. The request's outcome is then its first response. */
+    /** Returns 0 if the notice could be false. The request's outcome is then its first response. */
     private int encodeNotice(ReportedOrders orders, OutboundSequence outbound) {
-        if (orders.mayLackClOrdIds(outbound.getReportIndex())
-                && orderTracker.namesUnknownOrder(orders.getCache(), request)) {
+        if (!orders.canDescribeOrder(request, outbound.getReportIndex())) {
+            orderTracker.trackUnreportedRequest(orders.getCache(), request, clock.getNowNs());
             return 0;
         }
         metrics.pendingNotices.increment();

@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -105,6 +106,7 @@ final class ReportedOrders implements Fetch {
         minReportIndex = reportIndex;
         loadStartNs = clock.getNowNs();
         complete = reportIndex == 0;
+        cache.setLoading(!complete);
         if (!complete) {
             fetches.schedule(this);
         }
@@ -152,9 +154,14 @@ final class ReportedOrders implements Fetch {
 
     /** Tells whether the cache may lack a ClOrdID of an order that is open or has finished today. */
     boolean mayLackClOrdIds(long sentReportIndex) {
-        return !hasAllOpenOrders(sentReportIndex)
-                || (cursor != 0 && !loadsOnlyAliases)
-                || orderTracker.hasEvictedTodaysOrders(cache);
+        return !hasAllOpenOrders(sentReportIndex) || orderTracker.mayLackClOrdIds(cache);
+    }
+
+    /** Tells whether the cache certainly has the order of {@code request} as of the report {@code sentReportIndex}, or none exists. */
+    boolean canDescribeOrder(OrderRequestDecoder request, long sentReportIndex) {
+        return !orderTracker.mayLackOrder(cache, request, mayLackClOrdIds(sentReportIndex))
+                && !orderTracker.mayFollowDuplicate(cache, request)
+                && !(sentReportIndex < lastReportIndex && orderTracker.mayNameChangedOrder(cache, request));
     }
 
     /** Fetches the order that {@code request} names if the cache may lack it. Returns true while the response must wait for it. */
@@ -162,11 +169,11 @@ final class ReportedOrders implements Fetch {
         if (lookup != null && lookupSeqNum == request.inboundSeqNum()) {
             return lookup.isNeeded();
         }
-        if (!mayLackClOrdIds(outbound.getReportIndex()) || !orderTracker.namesUnknownOrder(cache, request)) {
+        if (!orderTracker.mayLackOrder(cache, request, mayLackClOrdIds(outbound.getReportIndex()))) {
             return false;
         }
-        request.skipClOrdId();
-        String origClOrdId = request.origClOrdId();
+        String ownClOrdId = request.clOrdId();
+        String origClOrdId = request.requestType() == RequestType.NEW_ORDER ? ownClOrdId : request.origClOrdId();
         request.sbeRewind();
         OrderLookup next = new OrderLookup(
                 clock,
@@ -272,6 +279,8 @@ final class ReportedOrders implements Fetch {
             if (loadsOnlyAliases) {
                 needsReload |=
                         !orderTracker.tryLoadAlias(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+            } else if (complete && orderTracker.hasEvictedTodaysOrders(cache)) {
+                orderTracker.loadMissingKeys(cache, buffer, position + LENGTH_PREFIX_SIZE);
             } else {
                 hasReachedFinishedOrders |=
                         orderTracker.loadOrder(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
@@ -284,7 +293,8 @@ final class ReportedOrders implements Fetch {
         if (!complete) {
             fetches.schedule(this);
         }
-        hasOlderOrders = complete && cursor != 0 && !orderTracker.hasEvictedTodaysOrders(cache);
+        cache.setLoading(cursor != 0 && !loadsOnlyAliases);
+        hasOlderOrders = complete && cursor != 0 && !(loadsOnlyAliases && orderTracker.hasEvictedTodaysOrders(cache));
         isReloading &= hasOlderOrders;
 
         lacksFinishedOrders |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;

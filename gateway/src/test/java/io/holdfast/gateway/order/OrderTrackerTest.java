@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.fixture.SbeMessages;
+import io.holdfast.gateway.fixture.ScriptedMatcher;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -11,9 +12,13 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OrderTrackerTest {
     private static final long MINUTE_NS = 60_000_000_000L;
@@ -68,8 +73,66 @@ class OrderTrackerTest {
         new SplittableRandom(1).longs(100_000).forEach(key -> busyCache.putOrder(key | 1, finished, true, 0));
 
         assertThat(todaysTracker.isTableEvicting(quietCache)).isTrue();
-        assertThat(todaysTracker.namesUnknownOrder(quietCache, createRequest(RequestType.CANCEL, "C", "X", 0)))
+        assertThat(todaysTracker.mayLackOrder(quietCache, createRequest(RequestType.CANCEL, "C", "X", 0), true))
                 .isFalse();
+    }
+
+    @Test
+    void linksNoDuplicateOfAnEvictedClOrdIdUntilTheNextClose() {
+        AtomicLong dayStartNs = new AtomicLong();
+        OrderTracker todaysTracker = new OrderTracker(dayStartNs::get, dayStartNs::get);
+        OrderTable table = new OrderTable(1, 1L << 20);
+        table.setDayStartSupplier(dayStartNs::get);
+        OrderCache busyCache = new OrderCache(table);
+        for (int index = 0; index < 40_000; index++) {
+            todaysTracker.trackUnreportedRequest(
+                    busyCache, createRequest(RequestType.MASS_CANCEL, "USED" + index, "", 0), 0);
+        }
+        assertThat(todaysTracker.hasEvictedTodaysOrders(busyCache)).isTrue();
+        todaysTracker.trackUnreportedRequest(busyCache, createRequest(RequestType.NEW_ORDER, "X", "", 40), 0);
+
+        assertThat(countLinkedReplaces(todaysTracker, busyCache, "USED")).isZero();
+        assertThat(countLinkedReplaces(todaysTracker, busyCache, "UNUSED")).isEqualTo(500);
+        dayStartNs.set(3 * MINUTE_NS);
+        assertThat(countLinkedReplaces(todaysTracker, busyCache, "USED")).isEqualTo(500);
+    }
+
+    @Test
+    void lacksTheOrderOfAReplaceThatWasRefusedBeforeItsOrderWasLoaded() {
+        cache.setLoading(true);
+        tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, "K", "X", 1), 0);
+        cache.setLoading(false);
+
+        assertThat(tracker.mayLackOrder(cache, createRequest(RequestType.CANCEL, "C", "K", 0), false))
+                .isTrue();
+        assertThat(tracker.mayLackOrder(cache, createRequest(RequestType.CANCEL, "C", "UNUSED", 0), false))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"K, true", "OTHER, false"})
+    void distrustsARefusedReplaceIfTheLoadThenListsItsClOrdId(String listedClOrdId, boolean isDuplicate) {
+        cache.setLoading(true);
+        tracker.loadOrder(cache, ScriptedMatcher.encodeReport(1, "X", _ -> {}), 0, 0);
+        tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, "K", "X", 1), 0);
+        tracker.loadOrder(cache, ScriptedMatcher.encodeReport(2, listedClOrdId, report -> report.orderId(2)), 0, 0);
+        cache.setLoading(false);
+
+        assertThat(tracker.mayFollowDuplicate(cache, createRequest(RequestType.CANCEL, "C", "K", 0)))
+                .isEqualTo(isDuplicate);
+    }
+
+    /** Refuses 500 replaces of order X, and returns how many of their ClOrdIDs then lead to it. */
+    private static int countLinkedReplaces(OrderTracker tracker, OrderCache cache, String clOrdIdPrefix) {
+        int linkedCount = 0;
+        for (int index = 0; index < 500; index++) {
+            String clOrdId = clOrdIdPrefix + index;
+            tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, clOrdId, "X", 1), 0);
+            long key = cache.computeKey(
+                    new UnsafeBuffer(clOrdId.getBytes(StandardCharsets.US_ASCII)), 0, clOrdId.length());
+            linkedCount += tracker.isOrderOpen(cache, key) ? 1 : 0;
+        }
+        return linkedCount;
     }
 
     private static OrderRequestDecoder createRequest(
