@@ -21,9 +21,9 @@ The difference must be within an eighth of the time since that member's last ent
 `ignoresOneClockThatBecomesSlowBesideSeveralRightOnes` guard the slow direction. `ignoresFastMonotonicClockAfterPauseOfTheOnlyRightOne` and
 `ignoresFastMonotonicClockAfterRestartOfAllOthers` fail without the two later fixes; they need a monotonic clock that drifts too.
 
-**Still open.** A member with an empty disk has no last entry, so it adopts the fast time. After a forced recovery of those two, timestamps were
-719 ms ahead. With a further member, whose clock and disk were intact, they were right. No fix was tried.
-`ignoresFastMonotonicClockAfterForcedRecoveryWithEmptyDisk` is expected to fail.
+**An empty disk.** Such a member has no last entry, so it adopted the fast time. After a forced recovery of those two, timestamps were
+719 ms ahead. It now takes the earlier of that time and the nearest restarted clock (`ignoresFastMonotonicClockAfterForcedRecoveryWithEmptyDisk`).
+If its own clock is behind as well, a majority is wrong, and the time follows the slow clock.
 
 **Cost.** With two of three matchers, a clock that begins to run slow now delays the time, and so does a lasting message delay above
 100 ms.

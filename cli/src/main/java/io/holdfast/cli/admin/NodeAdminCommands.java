@@ -33,7 +33,7 @@ public final class NodeAdminCommands {
     private NodeAdminCommands() {}
 
     private static ClusterStatus queryLeaderlessCluster(OperatorClient client) {
-        ClusterStatus status = client.queryMatchers();
+        ClusterStatus status = ClusterStatus.waitForElection(client::queryMatchers);
         if (status.findLeader().isPresent()) {
             throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was changed");
         }
@@ -137,7 +137,6 @@ public final class NodeAdminCommands {
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
         private static final int MAX_ATTEMPT_COUNT = 10;
-        private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
         @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
         private @Nullable String matcherName;
@@ -172,10 +171,8 @@ public final class NodeAdminCommands {
 
         /** Old disks elect a leader by themselves once the gateways that contradicted them are stopped. */
         private boolean tryRecordLossThroughLeader(OperatorClient client, int attemptCount) {
-            ClusterStatus status = Polling.pollUntil(
-                    () -> client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT),
-                    sample -> !isElecting(sample),
-                    ELECTION_TIMEOUT);
+            ClusterStatus status =
+                    ClusterStatus.waitForElection(() -> client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT));
             NodeStatus leader = status.findLeader().orElse(null);
             if (leader == null || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
                 return false;
@@ -210,13 +207,6 @@ public final class NodeAdminCommands {
                     "Recorded the loss through " + leader.node() + ": " + note + ".",
                     broadcast.toRow().addValue("note", note));
             return true;
-        }
-
-        private static boolean isElecting(ClusterStatus status) {
-            return status.findLeader().isEmpty()
-                    && status.nodes().stream()
-                            .anyMatch(node -> node.state() == NodeState.FOLLOWER || node.state() == NodeState.CANDIDATE)
-                    && status.nodes().stream().noneMatch(node -> node.state() == NodeState.RECOVERING);
         }
 
         private static Optional<String> findSuspensionNote(NodeStatus leader) {

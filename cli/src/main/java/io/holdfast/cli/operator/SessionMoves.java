@@ -31,7 +31,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
 
     /** Drains {@code gateway}, and waits until it has no session. One that {@code brokers} lacks is expected at the next gateway. */
     public void drainGateway(NodeId gateway, List<BrokerEntry> brokers) {
-        ClusterStatus cluster = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+        ClusterStatus cluster = ClusterStatus.waitForElection(() -> client.getStatus(OperatorClient.STATUS_TIMEOUT));
         // A drain also works without a leader.
         if (cluster.findLeader().isPresent()) {
             Map<String, NodeId> targets = new HashMap<>();

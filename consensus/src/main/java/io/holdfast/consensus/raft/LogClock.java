@@ -136,7 +136,7 @@ final class LogClock {
 
     /**
      * Only wrong clocks have carried {@code continuedNs} forward. So the nearest clock of a restarted member replaces it, if
-     * their drift since this replica's last entry can explain the difference.
+     * their drift since this replica's last entry can explain the difference. Without an entry, the earlier of the two counts.
      */
     private long findNearestRestartedOffsetNs(long continuedNs, long nowNs) {
         long nearestNs = getOwnOffsetNs();
@@ -148,7 +148,10 @@ final class LogClock {
             }
         }
         long lastTimestampNs = replica.log.getLastTimestampNs();
-        long maxDriftNs = lastTimestampNs <= 0 ? 0 : (nowNs + continuedNs - lastTimestampNs) / MAX_DRIFT_DIVISOR;
+        if (lastTimestampNs <= 0) {
+            return Math.min(nearestNs, continuedNs);
+        }
+        long maxDriftNs = (nowNs + continuedNs - lastTimestampNs) / MAX_DRIFT_DIVISOR;
         return Math.abs(nearestNs - continuedNs) <= maxDriftNs ? nearestNs : continuedNs;
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -221,13 +220,7 @@ class LogTimeTest {
 
     @Test
     void ignoresFastMonotonicClockAfterForcedRecoveryWithEmptyDisk() {
-        SimulatedCluster cluster = forceRecoveryBesideFastClock(/* isDiskEmpty= */ true);
-
-        long skewNs = cluster.history.getLastTimestampNs() - cluster.getTrueTimeNs();
-
-        KnownIssue.expectFailure(
-                "skew of the last timestamp",
-                () -> assertThat(skewNs).as("skew of the last timestamp").isLessThanOrEqualTo(20 * MS));
+        assertLogTimeIsTrue(forceRecoveryBesideFastClock(/* isDiskEmpty= */ true));
     }
 
     /** Member 0 has fast clocks, member 1 restarts, and member 2 stays down. */
