@@ -14,4 +14,8 @@ Comparing the zeros with the next segment's first record was considered: it miss
 
 **Test.** `ReportRepairTest.findsAndRepairsZeroedLastRecordOfEachFullSegment`.
 
-**Cost.** Up to 1,575 bytes of each 64 MiB. Segments that were full before the activation keep the fault until they are reclaimed.
+**Cost.** Up to 1,575 bytes of each 64 MiB.
+
+**Earlier segments.** Their files cannot decide, so the scrub asks the state whether a retained report, notice or reject lies in the zeros.
+`backup` asks the matcher, which runs that scan in one step for each such segment. A record that only the archive needs is not found
+this way. The tests are `findsZeroedLastRecordOfSegmentOfVersion3` and `failsBackupVerificationAtZeroedLastRecordOfSegmentOfVersion3`.

@@ -7,6 +7,7 @@ import io.holdfast.platform.Clock;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.MutableDirectBuffer;
 
@@ -96,9 +97,15 @@ public final class ReportQueries {
         return slot != null;
     }
 
-    /** See {@link ReportStore#confirmDamage}. */
+    /** See {@link ReportStore#confirmDamage}, and for an {@code offset} in apparent padding {@link ReportStore#checkPadding}. */
     public SliceState confirmDamage(String path, long offset, boolean startsRepair) {
-        return getState().store.confirmDamage(new FileExtent(path, 0), offset, startsRepair);
+        FileExtent file = new FileExtent(path, 0);
+        BooleanSupplier step =
+                getState().store.checkPadding(file, offset, StateLifecycle.createScanFactory(getState()));
+        for (boolean isDone = false; !isDone; ) {
+            isDone = step.getAsBoolean();
+        }
+        return getState().store.confirmDamage(file, offset, startsRepair);
     }
 
     private EngineState getState() {

@@ -24,14 +24,21 @@ public final class SnapshotVerifier {
         this.onBytesRead = onBytesRead;
     }
 
-    /** Throws if {@code extent} is damaged, except in a segment's slices for whose offset {@code isDamageAccepted} holds. */
-    public void verifyExtent(FileExtent extent, LongPredicate isDamageAccepted) throws IOException {
+    /**
+     * Throws if {@code extent} is damaged, except in a segment's slices for whose offset {@code isDamageAccepted} holds.
+     *
+     * @param hidesRecord tells whether the apparent padding at an offset has replaced a record
+     */
+    public void verifyExtent(FileExtent extent, LongPredicate hidesRecord, LongPredicate isDamageAccepted)
+            throws IOException {
         boolean isSegment = SegmentFormat.parseSegmentIndex(extent.path()) >= 0;
         int stepSize =
                 isSegment ? config.store().writeSize() : config.snapshot().blockSize();
         for (long offset = 0; offset < extent.length(); offset += stepSize) {
             if (isSegment
-                    ? !scanner.isSliceIntact(extent, extent.path(), offset) && !isDamageAccepted.test(offset)
+                    ? (!scanner.isSliceIntact(extent, extent.path(), offset)
+                                    || scanner.getPaddingOffset().stream().anyMatch(hidesRecord))
+                            && !isDamageAccepted.test(offset)
                     : imageFile.repairBlock(extent, (int) (offset / stepSize))) {
                 throw new IOException(extent.path() + " is damaged at offset " + offset);
             }

@@ -121,7 +121,7 @@ final class StateLifecycle implements Agent {
     /** The scrub pauses for a snapshot, which uses the same worker and the same disk. */
     int scrubAndRepair(long nowNs) {
         if (snapshotWriter == null) {
-            scrubber.doWork(state.store, nowNs);
+            scrubber.doWork(state, nowNs);
         }
         return repairer.doWork(nowNs);
     }
@@ -293,7 +293,7 @@ final class StateLifecycle implements Agent {
         snapshotWorker.submit(new ResultTask<>(work, onComplete));
     }
 
-    private static RetainedRecords.Factory createScanFactory(EngineState state) {
+    static RetainedRecords.Factory createScanFactory(EngineState state) {
         return range -> new RetainedReportScan(state.directory, state.streams, state.runs, range);
     }
 

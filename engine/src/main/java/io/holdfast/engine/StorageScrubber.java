@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.snapshot.ImageFile;
 import io.holdfast.engine.store.ReportStore;
+import io.holdfast.engine.store.RetainedRecords;
 import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.engine.store.SegmentScanner;
 import io.holdfast.platform.Environment;
@@ -11,6 +12,7 @@ import io.holdfast.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class StorageScrubber {
     private final IoPacer pacer;
     private final Queue<FileScrub> pass = new ArrayDeque<>();
     private @Nullable FileExtent image;
+    private @Nullable BooleanSupplier paddingCheck;
     private boolean isImageDamaged;
     private boolean isTaskRunning;
     private boolean isPauseDue;
@@ -65,10 +68,15 @@ final class StorageScrubber {
     void abortPass() {
         setImage(null);
         pass.clear();
+        paddingCheck = null;
         isPauseDue = false;
     }
 
-    void doWork(ReportStore store, long nowNs) {
+    void doWork(EngineState state, long nowNs) {
+        if (paddingCheck != null && !paddingCheck.getAsBoolean()) {
+            return;
+        }
+        paddingCheck = null;
         if (isTaskRunning || !pacer.isDue(nowNs)) {
             return;
         }
@@ -81,18 +89,18 @@ final class StorageScrubber {
             pacer.pause(IoPacer.SCRUB_PAUSE_NS, nowNs);
         } else {
             isPauseDue = true;
-            startPass(store);
+            startPass(state);
         }
     }
 
-    private void startPass(ReportStore store) {
+    private void startPass(EngineState state) {
         if (isImageDamaged) {
             requestSnapshot.run();
         } else if (image != null) {
             pass.add(new ImageScrub(image));
         }
-        for (FileExtent extent : store.getWrittenExtents()) {
-            pass.add(new SegmentScrub(store, extent));
+        for (FileExtent extent : state.store.getWrittenExtents()) {
+            pass.add(new SegmentScrub(state, extent));
         }
     }
 
@@ -125,12 +133,14 @@ final class StorageScrubber {
 
     private final class SegmentScrub extends FileScrub {
         private final ReportStore store;
+        private final RetainedRecords.Factory scanFactory;
         private final long segmentIndex;
         private boolean isIntact;
 
-        SegmentScrub(ReportStore store, FileExtent extent) {
+        SegmentScrub(EngineState state, FileExtent extent) {
             super(extent, config.store().writeSize());
-            this.store = store;
+            this.store = state.store;
+            this.scanFactory = StateLifecycle.createScanFactory(state);
             this.segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
         }
 
@@ -147,6 +157,9 @@ final class StorageScrubber {
             counters.reports().onScrubbed(byteCount);
             if (!isIntact) {
                 store.markDamagedSlice(extent, offset);
+            } else {
+                scanner.getPaddingOffset()
+                        .ifPresent(start -> paddingCheck = store.checkPadding(extent, start, scanFactory));
             }
             return true;
         }

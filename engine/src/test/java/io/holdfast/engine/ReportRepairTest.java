@@ -4,12 +4,14 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static io.holdfast.engine.TestMessages.encodeCloseDay;
 import static io.holdfast.engine.TestMessages.encodeTick;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.store.MissingRecord;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.engine.store.SliceState;
 import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -23,7 +25,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.RequestType;
-import io.holdfast.testsupport.KnownIssue;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -117,13 +120,30 @@ class ReportRepairTest {
     @Test
     void findsZeroedLastRecordOfSegmentOfVersion3() {
         Member earlier = new Member(ClusterVersion.V3);
-        earlier.zeroLastRecord(earlier.fixture.takeSnapshot().get(1));
+        FileExtent segment = earlier.fixture.takeSnapshot().get(1);
+        ByteBuffer expected = earlier.readFile(segment);
+        assertThat(earlier.fixture.scrubFiles()).isZero();
+        earlier.zeroLastRecord(segment);
 
-        KnownIssue.expectFailure(
-                "damaged ranges",
-                () -> assertThat(earlier.fixture.scrubFiles())
-                        .as("damaged ranges")
-                        .isPositive());
+        assertThat(earlier.fixture.scrubFiles()).isPositive();
+        earlier.repairFrom(new Member(ClusterVersion.V3));
+        assertThat(earlier.readFile(segment)).isEqualTo(expected);
+    }
+
+    @Test
+    void failsBackupVerificationAtZeroedLastRecordOfSegmentOfVersion3() throws IOException {
+        Member earlier = new Member(ClusterVersion.V3);
+        FileExtent segment = earlier.fixture.takeSnapshot().get(1);
+        SnapshotVerifier verifier = new SnapshotVerifier(earlier.disk, EngineConfig.forSimulation(), _ -> {});
+        LongPredicate hidesRecord = offset ->
+                earlier.fixture.engine.getReports().confirmDamage(segment.path(), offset, /* startsRepair= */ false)
+                        != SliceState.NO_KNOWN_DAMAGE;
+        verifier.verifyExtent(segment, hidesRecord, _ -> false);
+
+        earlier.zeroLastRecord(segment);
+
+        assertThatThrownBy(() -> verifier.verifyExtent(segment, hidesRecord, _ -> false))
+                .hasMessageContaining("is damaged");
     }
 
     @Test

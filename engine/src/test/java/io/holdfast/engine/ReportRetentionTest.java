@@ -5,6 +5,7 @@ import static io.holdfast.engine.TestMessages.encodeItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -91,7 +92,35 @@ class ReportRetentionTest {
         assertThat(days.getDate(0, ZoneOffset.UTC).plusDays(1)).isEqualTo(days.getDate(1, ZoneOffset.UTC));
         assertThat(days.getSealedDay(1).range().start())
                 .isPositive()
-                .isEqualTo(days.getSealedDay(0).range().end());
+                .isEqualTo(days.getSealedDay(0).closePosition());
+    }
+
+    @Test
+    void archivesExpiriesOfVersion2WithTheirOwnDay() {
+        startVenue(ClusterVersion.V2);
+        tradeAndClose(1);
+        tradeAndClose(25);
+
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V4));
+
+        ClosedDays days = fixture.engine.getArchive().getDays();
+        assertThat(days.getSealedDay(0).range().end())
+                .isEqualTo(days.getSealedDay(1).previousEndPosition())
+                .isEqualTo(days.getSealedDay(1).closePosition())
+                .isLessThan(days.getSealedDay(1).range().end());
+    }
+
+    @Test
+    void archivesExpiriesOfVersion2AfterActivationOfVersion3() {
+        startVenue(ClusterVersion.V2);
+        tradeAndClose(1);
+
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V3));
+
+        SealedDay day = fixture.engine.getArchive().getDays().getSealedDay(0);
+        KnownIssue.expectFailure(
+                "end of the day",
+                () -> assertThat(day.range().end()).as("end of the day").isGreaterThan(day.closePosition()));
     }
 
     @Test

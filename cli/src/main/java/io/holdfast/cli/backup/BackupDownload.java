@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -57,6 +58,7 @@ final class BackupDownload {
     private final SnapshotVerifier verifier;
     private final AlignedBuffer buffer = new AlignedBuffer();
     private final Map<FileExtent, String> checksums = new HashMap<>();
+    private boolean canRepair;
     private Instant dueTime = Instant.EPOCH;
 
     BackupDownload(OperatorClient client, NodeId matcher, Disk disk, long bytesPerSecond) {
@@ -73,6 +75,7 @@ final class BackupDownload {
         // The snapshot is taken later, so it needs none of the days that are removed here.
         List<ClusterArchive.Day> earlierDays = archive.listDaysOf(matcher);
         client.sendCommand(matcher, Requests.createStartBackup(), "the backup of " + matcher);
+        canRepair = client.queryNode(matcher).maxVersion() >= ClusterVersion.V4;
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
         for (FileExtent extent : snapshot.extents()) {
@@ -190,10 +193,13 @@ final class BackupDownload {
     }
 
     private void verifyExtent(Snapshot snapshot, FileExtent extent, Path directory) {
+        LongPredicate hidesRecord = offset ->
+                canRepair && querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.NOT_FOUND;
         Set<Long> repairedOffsets = new HashSet<>();
         MutableBoolean isDamaged = new MutableBoolean();
         try {
-            verifier.verifyExtent(extent, offset -> repairedOffsets.add(offset) && tryRepairSlice(extent, offset));
+            verifier.verifyExtent(
+                    extent, hidesRecord, offset -> repairedOffsets.add(offset) && tryRepairSlice(extent, offset));
             if (repairedOffsets.isEmpty()) {
                 return;
             }
@@ -201,7 +207,7 @@ final class BackupDownload {
             if (!tryDownloadExtent(snapshot, snapshot.extents().indexOf(extent))) {
                 throw new IOException("the snapshot was replaced during the repair of " + extent.path());
             }
-            verifier.verifyExtent(extent, offset -> {
+            verifier.verifyExtent(extent, hidesRecord, offset -> {
                 isDamaged.set(true);
                 return repairedOffsets.contains(offset)
                         && querySlice(extent, offset, /* startsRepair= */ false) == CommandOutcome.OK;
@@ -222,7 +228,7 @@ final class BackupDownload {
 
     /** Returns whether the matcher has restored all that it can of the slice at {@code offset}. */
     private boolean tryRepairSlice(FileExtent extent, long offset) {
-        if (client.queryNode(matcher).maxVersion() < ClusterVersion.V4) {
+        if (!canRepair) {
             return false;
         }
         querySlice(extent, offset, /* startsRepair= */ true);

@@ -71,7 +71,9 @@ final class JoinedDayCheck {
             if (report.execType() == EXEC_TYPE_NEW) {
                 firstAcknowledgedOrderId = Math.min(firstAcknowledgedOrderId, report.orderId());
             }
-        } else if (report.orderId() >= firstAcknowledgedOrderId && header.version() == ClusterVersion.V1) {
+        } else if (report.orderId() >= firstAcknowledgedOrderId
+                && header.version() == ClusterVersion.V1
+                && report.transactTimeNs() < file.day().sealTimeNs()) {
             firstExpiryTimeNs = Math.min(firstExpiryTimeNs, report.transactTimeNs());
         }
     }

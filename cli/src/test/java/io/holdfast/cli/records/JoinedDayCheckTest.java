@@ -24,7 +24,7 @@ class JoinedDayCheckTest {
 
     private final JoinedDayCheck check = new JoinedDayCheck(
             new ArchiveFile(new DayId(0, TimeUnit.HOURS.toNanos(CLOSE_HOUR + 1)), LocalDate.ofEpochDay(1), 0));
-    private final ItemDecoder.ItemHandler handler = check.wrapHandler((_, _) -> {});
+    private ItemDecoder.ItemHandler handler = check.wrapHandler((_, _) -> {});
 
     @Test
     void refusesCloseOfEarlierDate() {
@@ -65,6 +65,17 @@ class JoinedDayCheckTest {
 
         assertThatCode(this::checkInUtc).doesNotThrowAnyException();
         assertThatCode(() -> check.requireSingleDate(Optional::empty)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void acceptsExpiriesOfImportedDayWhoseSealTimeIsItsClose() {
+        JoinedDayCheck importedCheck = new JoinedDayCheck(
+                new ArchiveFile(new DayId(0, TimeUnit.HOURS.toNanos(30)), LocalDate.ofEpochDay(1), 0));
+        handler = importedCheck.wrapHandler((_, _) -> {});
+        addAcknowledgement(1, 25);
+        addExpiry(1, 30);
+
+        assertThatCode(() -> importedCheck.requireSingleDate(Optional::empty)).doesNotThrowAnyException();
     }
 
     private void checkInUtc() {

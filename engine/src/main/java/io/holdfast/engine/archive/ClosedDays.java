@@ -133,6 +133,15 @@ public final class ClosedDays {
             addDay(closeTimeNs - VERSION_2_CLOSE_DELAY_NS, endPosition);
             addSeal(endPosition, closeTimeNs);
         });
+        if (version.isAtLeast(ClusterVersion.V4)) {
+            // Those versions did not record where a close's expiries end, so its range includes the whole next day.
+            for (int dayNumber = 0; dayNumber < getClosedCount(); dayNumber++) {
+                days.setValue(
+                        dayNumber,
+                        DAY_END_POSITION,
+                        getStartPosition(dayNumber + 1) + measureStoreBytes(dayNumber + 1));
+            }
+        }
     }
 
     public void closeDay(long closeTimeNs, long timestampNs) {

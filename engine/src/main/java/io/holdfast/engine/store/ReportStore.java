@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -224,6 +225,28 @@ public final class ReportStore {
     /** Queues the repair of the slice of {@code file} at {@code offset}. */
     public void markDamagedSlice(FileExtent file, long offset) {
         markDamaged(toSlicePosition(file, offset), false);
+    }
+
+    /**
+     * Queues a repair if the state refers to a record in the zeros from {@code offset} to the end of {@code file}. Only in a segment
+     * from before cluster version 4 can they be short enough to pass for padding.
+     *
+     * @return a bounded step, to be repeated until it returns true
+     */
+    public BooleanSupplier checkPadding(FileExtent file, long offset, RetainedRecords.Factory scanFactory) {
+        long segmentIndex = SegmentFormat.parseSegmentIndex(file.path());
+        long zeroCount = config.segmentSize() - offset;
+        if (segmentIndex < 0
+                || segmentIndex >= segments.getEndPosition() / config.segmentSize()
+                || segments.hasFixedEnd(segmentIndex)
+                || SegmentFormat.isCompacted(file.path())
+                || zeroCount <= 0
+                || zeroCount >= RecordFormat.MAX_SIZE) {
+            return () -> true;
+        }
+        long position = segmentIndex * config.segmentSize() + offset;
+        RetainedRecords scan = scanFactory.createScan(new PositionRange(position, position + zeroCount));
+        return () -> !isCurrentFile(segmentIndex, file) || scan.scanLocators(_ -> markDamagedSlice(file, offset));
     }
 
     /** Returns the state of the slice at {@code offset}. {@code startsRepair} queues it first, even if it is known to be sparse. */

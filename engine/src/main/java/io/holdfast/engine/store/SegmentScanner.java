@@ -5,6 +5,7 @@ import io.holdfast.platform.FileExtent;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Finds the damage and the intact records in segment files. It blocks, and an instance belongs to one worker. */
 public final class SegmentScanner {
@@ -15,6 +16,7 @@ public final class SegmentScanner {
     private final FileWindow records;
     private final FileWindow index;
     private long listFailureCount;
+    private OptionalLong paddingOffset = OptionalLong.empty();
 
     public SegmentScanner(Disk disk, StoreConfig config) {
         this.disk = disk;
@@ -31,6 +33,7 @@ public final class SegmentScanner {
     public boolean isSliceIntact(FileExtent extent, String path, long offset) {
         long segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
         long endOffset = Math.min(offset + sliceSize, extent.length());
+        paddingOffset = OptionalLong.empty();
         selectFile(path);
         if (offset == 0 && !hasHeader(segmentIndex)) {
             return false;
@@ -42,7 +45,15 @@ public final class SegmentScanner {
         long gapPosition =
                 scanRecords(new PositionRange(segmentStart + offset, segmentStart + endOffset), (_, _, _) -> {});
         long gapOffset = gapPosition - segmentStart;
-        return (gapOffset >= endOffset || isPadding(gapOffset)) && records.getFileSize() >= endOffset;
+        if (gapOffset < endOffset && isPadding(gapOffset)) {
+            paddingOffset = OptionalLong.of(gapOffset);
+        }
+        return (gapOffset >= endOffset || paddingOffset.isPresent()) && records.getFileSize() >= endOffset;
+    }
+
+    /** Returns the start of the zeros that the last {@link #isSliceIntact} took for padding. See {@link ReportStore#checkPadding}. */
+    public OptionalLong getPaddingOffset() {
+        return paddingOffset;
     }
 
     /** Returns a count that rises with each I/O error other than a bad block. What such an error hides is not known to be damaged. */
