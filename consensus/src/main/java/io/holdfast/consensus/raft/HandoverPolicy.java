@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LeaderChange;
+import io.holdfast.consensus.Membership;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -124,6 +125,10 @@ final class HandoverPolicy {
         private final Peer peer;
         private final ConditionTimer excess = new ConditionTimer();
         private final ConditionTimer smallerReach = new ConditionTimer();
+        private final ConditionTimer missingLink = new ConditionTimer();
+        /** The members that the peer has reached, and this leader has not, since {@link #missingLink} started. */
+        private int missingSet;
+
         private int successorReachCount = Integer.MAX_VALUE;
         private long redialEndNs = Long.MIN_VALUE;
 
@@ -134,6 +139,7 @@ final class HandoverPolicy {
         void reset() {
             excess.isRunning = false;
             smallerReach.isRunning = false;
+            missingLink.isRunning = false;
             successorReachCount = Integer.MAX_VALUE;
         }
 
@@ -146,7 +152,9 @@ final class HandoverPolicy {
             long reachDelayNs = peer.clientCount == replica.clientCount
                     ? margin.getMemberReachDelayNs(nowNs)
                     : timing.getStallTimeoutNs();
-            if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs)) {
+            missingSet = findMissingSet(nowNs) & (missingLink.isRunning ? missingSet : ~0);
+            missingLink.update(missingSet != 0, nowNs);
+            if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs) && !hasPersistentMissingLink(nowNs)) {
                 reachNs = 0;
             }
             long excessNs = sign * Cost.computeExcessNs(replica.cost.getTotalNs(), replica.getCostNs(peer, nowNs));
@@ -168,8 +176,29 @@ final class HandoverPolicy {
             return nowNs < redialEndNs && peer.clientCount == replica.clientCount;
         }
 
+        /** Returns the members that the peer reaches and this leader does not. Neither end may have a stalled disk. */
+        private int findMissingSet(long nowNs) {
+            if (!replica.isLeading() || peer.isDiskStalled) {
+                return 0;
+            }
+            int memberSet = 0;
+            for (Peer member : replica.peers) {
+                boolean isMissing = !member.isHeard(nowNs)
+                        || (!member.hearsThisReplica && (member.heardSet & Membership.toSet(peer.index)) != 0);
+                memberSet |= isMissing && !member.isDiskStalled ? Membership.toSet(member.index) : 0;
+            }
+            return memberSet & peer.heardSet & ~Membership.toSet(peer.index);
+        }
+
+        /** Each stall of a third member changes both counts and restarts {@link #smallerReach}, but not this timer. */
+        private boolean hasPersistentMissingLink(long nowNs) {
+            return missingLink.hasLasted(MAX_REDIAL_DELAY_NS + margin.getMemberReachDelayNs(nowNs), nowNs);
+        }
+
         HandoverReason findReason(long nowNs) {
-            if (smallerReach.hasLasted(timing.getStallTimeoutNs(), nowNs)) {
+            if (smallerReach.hasLasted(timing.getStallTimeoutNs(), nowNs)
+                    || (hasPersistentMissingLink(nowNs)
+                            && peer.reachedMemberCount > replica.countReachedMembers(nowNs))) {
                 return peer.clientCount == replica.clientCount
                         ? HandoverReason.MEMBER_REACH
                         : HandoverReason.GATEWAY_REACH;

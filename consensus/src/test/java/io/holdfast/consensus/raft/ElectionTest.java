@@ -6,7 +6,6 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,11 +111,9 @@ class ElectionTest {
             }
         }
 
-        KnownIssue.expectFailure(
-                "the leader after the stalls",
-                () -> assertThat(cluster.findLeader())
-                        .as("the leader after the stalls")
-                        .isNotEqualTo(leader));
+        assertThat(cluster.findLeader()).isNotIn(ReplicatedLog.NO_NODE, leader, follower, stallingFollower);
+        assertThat(cluster.getLog(follower).getLeaderIndex()).isEqualTo(cluster.findLeader());
+        assertThat(cluster.getLog(follower).getTerm()).isEqualTo(term + 1);
     }
 
     @Test
