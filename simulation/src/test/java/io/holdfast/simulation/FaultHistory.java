@@ -33,6 +33,7 @@ final class FaultHistory {
 
     private final Simulator simulator;
     private final List<Interval> nodeFaults = new ArrayList<>();
+    private final List<Interval> slowdowns = new ArrayList<>();
     private final List<Long> stopTimesNs = new ArrayList<>();
     private final List<Drain> drains = new ArrayList<>();
     private final Map<StoredData, List<Long>> lossTimesNs = new EnumMap<>(StoredData.class);
@@ -67,6 +68,15 @@ final class FaultHistory {
     /** Records a pause, a shutdown or a device fault that begins now. */
     void recordNodeFault(long durationNs) {
         nodeFaults.add(createInterval(durationNs));
+    }
+
+    /** Records a slow link or CPU that begins now. */
+    void recordSlowdown(long durationNs) {
+        slowdowns.add(createInterval(durationNs));
+    }
+
+    boolean hasSlowdown(Interval interval) {
+        return slowdowns.stream().anyMatch(interval::overlaps);
     }
 
     /** Records a drain or a move that begins now. */

@@ -24,6 +24,9 @@ record InjectedGatewayFaults(
     /** A node that is linked to the gateway for this time must have all of its copies. */
     private static final long COPY_TIMEOUT_NS = 300 * Durations.MILLISECOND_NS;
 
+    /** Faults within one window of this length count as simultaneous. */
+    private static final long WINDOW_NS = 50 * Durations.MILLISECOND_NS;
+
     @Override
     public boolean mayBeTargetOf(Fault fault) {
         return fault.name().equals(gateway.id.toString());
@@ -61,8 +64,26 @@ record InjectedGatewayFaults(
 
     @Override
     public boolean mayLackLeader(Interval interval) {
-        return mayBeUnreachable(interval)
-                || matchers.stream().anyMatch(matcher -> !isReachable(matcher, toSimulatorTime(interval)));
+        return streamWindows(toSimulatorTime(interval)).anyMatch(window -> !hasHealthyMajority(window));
+    }
+
+    @Override
+    public boolean mayHaveNodeFault(Interval interval) {
+        return gateway.faults.hasNodeFault(toSimulatorTime(interval));
+    }
+
+    @Override
+    public boolean mayExceedLostTimeout(Interval interval) {
+        long timeoutNs =
+                gateway.getConfig().matcherSettings().gatewayLostTimeout().toNanos();
+        return streamWindows(toSimulatorTime(interval))
+                .anyMatch(last -> streamWindows(new Interval(last.endNs() - timeoutNs, last.startNs()))
+                        .noneMatch(window -> isReachable(gateway, window)));
+    }
+
+    @Override
+    public boolean mayMissAnyCopyHolder(Interval interval) {
+        return streamPossibleHolders().anyMatch(holder -> !isReachable(holder, toSimulatorTime(interval)));
     }
 
     @Override
@@ -100,11 +121,39 @@ record InjectedGatewayFaults(
 
     /** Returns the nodes that must have stored the copies during {@code write}, and kept them until {@code endNs}. */
     private Stream<ClusterMember> streamHolders(Interval write, long endNs) {
-        return Stream.<ClusterMember>concat(matchers.stream(), Stream.of(otherGateway))
-                .filter(holder -> !holder.equals(gateway)
-                        && !holder.faults.hasNodeFault(write)
+        return streamPossibleHolders()
+                .filter(holder -> !holder.faults.hasNodeFault(write)
                         && !holder.faults.hasLinkFault(gateway.faults, write)
                         && !holder.faults.hasLostData(StoredData.COPIES, new Interval(write.startNs(), endNs)));
+    }
+
+    private Stream<ClusterMember> streamPossibleHolders() {
+        return Stream.<ClusterMember>concat(matchers.stream(), Stream.of(otherGateway))
+                .filter(holder -> !holder.equals(gateway));
+    }
+
+    private boolean hasHealthyMajority(Interval window) {
+        List<FaultHistory> healthyMatchers = matchers.stream()
+                .map(matcher -> matcher.faults)
+                .filter(faults -> !faults.hasNodeFault(window) && !faults.hasSlowdown(window))
+                .toList();
+        return !gateway.faults.hasNodeFault(window)
+                && hasClique(gateway.faults, healthyMatchers, matchers.size() / 2 + 1, window);
+    }
+
+    /** Returns whether {@code peerCount} of {@code peers} had no link fault with {@code node} or with each other. */
+    private static boolean hasClique(FaultHistory node, List<FaultHistory> peers, int peerCount, Interval window) {
+        List<FaultHistory> linkedPeers = peers.stream()
+                .filter(peer -> !peer.equals(node) && !peer.hasLinkFault(node, window))
+                .toList();
+        return peerCount == 0
+                || linkedPeers.stream().anyMatch(peer -> hasClique(peer, linkedPeers, peerCount - 1, window));
+    }
+
+    private static Stream<Interval> streamWindows(Interval interval) {
+        return LongStream.iterate(
+                        interval.startNs(), startNs -> startNs <= interval.endNs(), startNs -> startNs + WINDOW_NS)
+                .mapToObj(startNs -> new Interval(startNs, Math.min(startNs + WINDOW_NS, interval.endNs())));
     }
 
     private boolean isReachable(ClusterMember member, Interval interval) {

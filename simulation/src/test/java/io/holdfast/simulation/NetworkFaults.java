@@ -96,7 +96,7 @@ final class NetworkFaults {
             case 1 -> partitionFromBrokers(gateway, durationNs);
             case 2 -> blockOutputToBrokers(gateway, durationNs);
             default -> {
-                timeline.markFault(gateway, 0);
+                simulation.declaredFaults.hasGatewayFault = true;
                 partitionMember(gateway, random.nextBoolean() ? cluster.matchers : cluster.members, durationNs);
             }
         }

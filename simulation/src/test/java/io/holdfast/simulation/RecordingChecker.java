@@ -143,25 +143,23 @@ final class RecordingChecker {
     }
 
     private void checkNumbering(SessionHistory history, long originNs) {
-        GatewayMember gateway = getGateway(history.getProfile().name(), 0);
+        InjectedGatewayFaults primary = getGatewayFaults(history.getProfile().name(), 0);
+        GatewayMember gateway = primary.gateway();
         // A journal that ends in an outage may be an image.
         List<Long> diskLossTimesNs = Stream.concat(
                         gateway.faults.listLossTimesNs(StoredData.RECORDS).stream(),
-                        gateway.faults.listStopTimesNs().stream().filter(timeNs -> mayBeInOutage(gateway, timeNs)))
+                        gateway.faults.listStopTimesNs().stream().filter(timeNs -> mayBeInOutage(primary, timeNs)))
                 .map(timeNs -> originNs + timeNs)
                 .toList();
         new ExactNumberingChecker(history, diskLossTimesNs, plan.getSequenceLease(), report).checkLogons();
     }
 
-    private boolean mayBeInOutage(GatewayMember gateway, long timeNs) {
-        Interval instant = new Interval(timeNs, timeNs);
+    private static boolean mayBeInOutage(InjectedGatewayFaults faults, long timeNs) {
+        long brokerTimeNs = faults.originNs() + timeNs;
         // An outage can outlast its faults, as when a bare majority waits for a gateway.
-        return gateway.hadOutage(new Interval(timeNs - Durations.SECOND_NS, timeNs))
-                || simulation.cluster.matchers.stream()
-                        .anyMatch(matcher -> matcher.faults.hasNodeFault(instant)
-                                || matcher.faults.hasLinkFault(gateway.faults, instant)
-                                || simulation.cluster.matchers.stream()
-                                        .anyMatch(peer -> matcher.faults.hasLinkFault(peer.faults, instant)));
+        return faults.gateway().hadOutage(new Interval(timeNs - Durations.SECOND_NS, timeNs))
+                // The stop at timeNs is itself a fault of the gateway.
+                || faults.mayLackLeader(new Interval(brokerTimeNs - 1, brokerTimeNs - 1));
     }
 
     private static String formatHistory(SessionHistory history, long originNs) {

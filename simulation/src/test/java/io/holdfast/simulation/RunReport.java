@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** The failures and counts of one run, and its trace if one is printed. */
@@ -15,6 +17,7 @@ final class RunReport {
     private static final int MAX_FAILURE_COUNT = 8;
 
     private final List<String> failures = new ArrayList<>();
+    private final Set<String> knownLimits = new TreeSet<>();
     private final SortedMap<String, Long> counts = new TreeMap<>();
     private final Map<String, Long> firstCountTimesNs = new HashMap<>();
     private final Simulator simulator;
@@ -49,6 +52,16 @@ final class RunReport {
         if (failures.size() < MAX_FAILURE_COUNT) {
             failures.add(description);
         }
+    }
+
+    /** Notes that the run broke a promise in a way that the README's known issues describe. The other checks still apply. */
+    void addKnownLimit(String description) {
+        printTrace(() -> "KNOWN LIMIT " + description);
+        knownLimits.add(description);
+    }
+
+    Set<String> getKnownLimits() {
+        return knownLimits;
     }
 
     void addCount(String name, long amount) {

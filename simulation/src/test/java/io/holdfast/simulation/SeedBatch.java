@@ -1,9 +1,11 @@
 package io.holdfast.simulation;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on several threads, and sums their counts. */
 final class SeedBatch {
     private final SortedMap<Long, List<String>> failuresBySeed = new ConcurrentSkipListMap<>();
+    private final SortedMap<String, Set<Long>> seedsByKnownLimit = new ConcurrentSkipListMap<>();
     private final SortedMap<String, Long> counts = new ConcurrentSkipListMap<>();
     private final boolean printsTrace;
 
@@ -39,6 +42,10 @@ final class SeedBatch {
         return failuresBySeed;
     }
 
+    SortedMap<String, Set<Long>> getSeedsByKnownLimit() {
+        return seedsByKnownLimit;
+    }
+
     SortedMap<String, Long> getCounts() {
         return counts;
     }
@@ -46,6 +53,11 @@ final class SeedBatch {
     private void runSeed(long seed) {
         RunReport report = Simulation.runSeed(seed, printsTrace).report;
         report.getCounts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+        for (String limit : report.getKnownLimits()) {
+            seedsByKnownLimit
+                    .computeIfAbsent(limit, _ -> new ConcurrentSkipListSet<>())
+                    .add(seed);
+        }
         if (!report.getFailures().isEmpty()) {
             failuresBySeed.put(seed, report.getFailures());
             System.out.println(

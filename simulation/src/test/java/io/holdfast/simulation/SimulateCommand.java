@@ -53,6 +53,9 @@ public final class SimulateCommand implements Callable<Integer> {
         SeedBatch batch = new SeedBatch(printsTrace);
         batch.runSeeds(firstSeed, lastSeed, printsTrace ? 1 : threadCount);
         batch.getCounts().forEach((name, count) -> System.out.printf("%,15d  %s%n", count, name));
+        batch.getSeedsByKnownLimit()
+                .forEach((limit, seeds) ->
+                        System.out.printf("KNOWN LIMIT in %d seeds: %s %s%n", seeds.size(), limit, seeds));
         long seedCount = lastSeed - firstSeed + 1;
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         System.out.printf(

@@ -190,10 +190,12 @@ final class SimulatedCluster {
                 .anyMatch(matcher ->
                         matcher.toString().contains("on the original disk, or run `holdfast confirm-disks`"));
         if (isAdvised) {
-            if (matchers.stream()
-                    .allMatch(matcher ->
-                            matcher.faults.listLossTimesNs(StoredData.RECORDS).isEmpty())) {
-                report.addFailure("confirm-disks is advised although no matcher lost data: " + matchers);
+            if (mayLackRecoveryEvidence()) {
+                report.addKnownLimit("a restarted bare majority needs confirm-disks");
+            } else {
+                report.addFailure(
+                        "confirm-disks is advised without a lost disk, a second restart and a gateway's stop: "
+                                + matchers);
             }
             report.printTrace(() -> "the operator confirms the disks: " + matchers);
             report.addCount("disk confirmations", 1);
@@ -201,6 +203,22 @@ final class SimulatedCluster {
                     matcher -> matcher.node.execute(() -> matcher.getLog().confirmDisk()));
         }
         return isAdvised;
+    }
+
+    /** One matcher lost data, another may be on an old disk, and a gateway may have forgotten the commits that it saw. */
+    private boolean mayLackRecoveryEvidence() {
+        return matchers.stream()
+                        .anyMatch(matcher -> !matcher.faults
+                                .listLossTimesNs(StoredData.RECORDS)
+                                .isEmpty())
+                && matchers.stream()
+                                .filter(matcher ->
+                                        !matcher.faults.listStopTimesNs().isEmpty())
+                                .count()
+                        > 1
+                && gateways.stream()
+                        .anyMatch(gateway -> !gateway.isInService
+                                || !gateway.faults.listStopTimesNs().isEmpty());
     }
 
     /** The operator stops the gateways for it, as docs/operations.md says. Their journals then count as lost. */

@@ -58,6 +58,7 @@ final class Slowdowns {
                 random.nextLong(1, random.nextBoolean() ? simulation.plan.getFailureTimeoutNs() : 300 * MILLISECOND_NS);
         simulation.report.printTrace(
                 () -> "%s alternately waits for %d ns and runs for %d ns".formatted(matcher.id, waitNs, timeSliceNs));
+        matcher.faults.recordSlowdown(durationNs);
         SimulatedCpu cpu = matcher.node.getCpu();
         cpu.setContention(timeSliceNs, waitNs);
         timeline.scheduleRepair(durationNs, cpu::clearContention);
@@ -65,6 +66,7 @@ final class Slowdowns {
 
     private void applyConditions(MatcherMember matcher, List<LinkConditions> steps, long durationNs) {
         Route route = drawRoute(matcher);
+        matcher.faults.recordSlowdown(durationNs);
         for (int index = 0; index < steps.size() && index * STEP_NS < durationNs; index++) {
             LinkConditions conditions = steps.get(index);
             simulation.simulator.schedule(index * STEP_NS, () -> {

@@ -7,8 +7,10 @@ import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Decides which disconnects of one session may have fired cancel-on-disconnect, and which must have. */
@@ -22,6 +24,9 @@ final class Disconnects {
     private final boolean hasGatewayOutage;
     private final NavigableSet<Integer> possibleCauseIndexes = new TreeSet<>();
 
+    /** The index of each logged-on connection's first event, by that of its Logout or disconnect. */
+    private final NavigableMap<Integer, Integer> connectIndexesByEndIndex = new TreeMap<>();
+
     /** The last disconnect that must have fired and that a Logon followed, so that the broker has seen its cancels. */
     private int lastCertainCauseIndex;
 
@@ -33,6 +38,7 @@ final class Disconnects {
         List<Disconnect> disconnectsSinceLogon = new ArrayList<>();
         Event event = new Event();
         long connectNs = 0;
+        int connectIndex = 0;
         boolean isConnected = false;
         boolean hasLogonReply = false;
         boolean hasMoveLogout = false;
@@ -40,12 +46,17 @@ final class Disconnects {
             switch (history.getEvent(index, event).getType()) {
                 case CONNECTED -> {
                     connectNs = event.getTimeNs();
+                    connectIndex = index;
                     isConnected = true;
                     hasLogonReply = false;
                     hasMoveLogout = false;
                 }
-                case LOGOUT -> hasMoveLogout = event.hasFlag(Event.MOVE_LOGOUT);
+                case LOGOUT -> {
+                    hasMoveLogout = event.hasFlag(Event.MOVE_LOGOUT);
+                    endConnection(index);
+                }
                 case DISCONNECTED -> {
+                    endConnection(index);
                     if (isConnected) {
                         Interval connection = new Interval(connectNs, event.getTimeNs());
                         disconnectsSinceLogon.add(new Disconnect(
@@ -55,6 +66,7 @@ final class Disconnects {
                 }
                 case LOGON -> {
                     hasLogonReply = true;
+                    connectIndexesByEndIndex.put(Integer.MAX_VALUE, connectIndex);
                     Interval logon = new Interval(connectNs, event.getTimeNs());
                     disconnectsSinceLogon.forEach(disconnect -> classifyDisconnect(disconnect, logon));
                     disconnectsSinceLogon.clear();
@@ -67,11 +79,20 @@ final class Disconnects {
     /** Returns whether cancel-on-disconnect may have fired between two events. */
     boolean mayCancelBetween(int firstIndex, int lastIndex) {
         return !possibleCauseIndexes.subSet(firstIndex, lastIndex).isEmpty()
-                || mayLoseGateway(records.getFaultsAt(lastIndex), records.getInterval(firstIndex, lastIndex));
+                || connectIndexesByEndIndex.tailMap(firstIndex).entrySet().stream()
+                        .anyMatch(connection -> mayLoseGateway(
+                                Math.max(firstIndex, connection.getValue()), Math.min(lastIndex, connection.getKey())));
     }
 
     boolean mustCancelAfter(int index) {
         return index < lastCertainCauseIndex;
+    }
+
+    private void endConnection(int endIndex) {
+        Integer connectIndex = connectIndexesByEndIndex.remove(Integer.MAX_VALUE);
+        if (connectIndex != null) {
+            connectIndexesByEndIndex.put(endIndex, connectIndex);
+        }
     }
 
     private void classifyDisconnect(Disconnect disconnect, Interval nextLogon) {
@@ -88,10 +109,9 @@ final class Disconnects {
         Interval connection = disconnect.connection();
         if (disconnect.reason() == DisconnectReason.LOGON_FAILED) {
             // Only a fault can keep the reply to an accepted Logon from the broker.
-            return gateway.mayBeUnreachable(connection) || gateway.mayHaveFault(connection, faults);
+            return gateway.mayHaveNodeFault(connection) || gateway.mayHaveFault(connection, faults);
         }
         return !disconnect.hasMoveLogout()
-                || mayLoseGateway(gateway, connection)
                 || gateway.findReconnectDeadline(connection)
                         .map(deadline -> deadline.startNs() <= nextLogon.endNs() + maxClockErrorNs)
                         .orElse(true);
@@ -124,7 +144,10 @@ final class Disconnects {
                 || (deadlineNs + maxClockErrorNs < absence.endNs() && !gateway.mayLackLeader(absence));
     }
 
-    private boolean mayLoseGateway(GatewayFaults gateway, Interval interval) {
-        return hasGatewayOutage && gateway.mayBeUnreachable(interval);
+    /** Both events belong to one connection. */
+    private boolean mayLoseGateway(int firstIndex, int lastIndex) {
+        return hasGatewayOutage
+                && firstIndex <= lastIndex
+                && records.getFaultsAt(lastIndex).mayExceedLostTimeout(records.getInterval(firstIndex, lastIndex));
     }
 }

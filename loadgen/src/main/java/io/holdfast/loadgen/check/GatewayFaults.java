@@ -57,6 +57,21 @@ public interface GatewayFaults {
         }
 
         @Override
+        public boolean mayHaveNodeFault(Interval interval) {
+            return true;
+        }
+
+        @Override
+        public boolean mayExceedLostTimeout(Interval interval) {
+            return true;
+        }
+
+        @Override
+        public boolean mayMissAnyCopyHolder(Interval interval) {
+            return true;
+        }
+
+        @Override
         public boolean mayBeUnreachable(Interval interval) {
             return true;
         }
@@ -88,8 +103,17 @@ public interface GatewayFaults {
     /** Returns the largest offset that was injected into the gateway's clock until {@code endNs}. */
     long getMaxClockErrorNs(long endNs);
 
-    /** Returns whether a fault of any node may have delayed the gateway's commits during {@code interval}. */
+    /** Returns whether the gateway may have been faulty, or without a healthy majority, during {@code interval}. */
     boolean mayLackLeader(Interval interval);
+
+    /** Returns whether the gateway may have been stopped, paused or on a faulty disk during {@code interval}. */
+    boolean mayHaveNodeFault(Interval interval);
+
+    /** Returns whether the gateway's silence may have exceeded gateway_lost_timeout_ms during {@code interval}. */
+    boolean mayExceedLostTimeout(Interval interval);
+
+    /** Returns whether any node that stores the gateway's copies may have been unreachable during {@code interval}. */
+    boolean mayMissAnyCopyHolder(Interval interval);
 
     /** Returns whether the gateway may have been down or cut off from a matcher during {@code interval}. */
     boolean mayBeUnreachable(Interval interval);

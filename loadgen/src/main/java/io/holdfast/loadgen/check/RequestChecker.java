@@ -109,8 +109,8 @@ final class RequestChecker {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
             if (type == EventType.CANCEL) {
                 findings.addViolation(ViolationKind.FALSE_BUSINESS_REJECT, response, "gives up on " + request);
-            } else if (type != EventType.MASS_STATUS
-                    && request.getIndex() < lastAnsweredIndex
+            } else if (request.getIndex() < lastAnsweredIndex
+                    && !isMassStatusInOutage(response)
                     && !mayFollowLaterOutcomes(response)) {
                 findings.addViolation(
                         ViolationKind.REQUEST_OUT_OF_ORDER, response, "follows the answer to #" + lastAnsweredIndex);
@@ -118,6 +118,13 @@ final class RequestChecker {
         } else {
             checkOrderOfOutcome(response, outcome);
         }
+    }
+
+    /** A mass status request waits for its turn while later ones are answered. If an outage then begins, it needs a response. */
+    private boolean isMassStatusInOutage(Event reject) {
+        return request.getType() == EventType.MASS_STATUS
+                && records.getFaultsAt(reject.getIndex())
+                        .mayLackLeader(records.getInterval(lastAnsweredIndex, reject.getIndex()));
     }
 
     private void checkOrderOfOutcome(Event response, Outcome outcome) {
