@@ -88,7 +88,8 @@ final class Simulation {
                 runPhases(injectFaults);
                 cluster.finishRun();
                 new RecordingChecker(this).checkRecording(fleet.getRecording());
-                if (cluster.matchers.stream().anyMatch(matcher -> matcher.getGauge("closed_days") > 0)) {
+                if (mayHaveUnsentRanges()
+                        || cluster.matchers.stream().anyMatch(matcher -> matcher.getGauge("closed_days") > 0)) {
                     new ArchiveChecker(this).checkArchive();
                 }
             } catch (RuntimeException | AssertionError e) {
@@ -162,6 +163,11 @@ final class Simulation {
 
     boolean hasSlowReaders() {
         return load.misbehavior().nonReaderCount() + load.misbehavior().slowReaderCount() > 0;
+    }
+
+    /** A number that was never written becomes final at a sequence reset. */
+    private boolean mayHaveUnsentRanges() {
+        return load.misbehavior().resetsPerSecond() > 0;
     }
 
     private void runPhases(Runnable injectFaults) {
