@@ -1,4 +1,4 @@
-# A matcher whose disk stalls repeatedly keeps a cut-off leader in office (open)
+# A matcher whose disk stalls repeatedly keeps a cut-off leader in office
 
 Found by seed 4500137 at 5cff302e.
 
@@ -13,4 +13,11 @@ But a model that tested this on real processes found that a healthy leader then 
 stalled, in 3 to 5 of 6 stalls on a busy machine. That takes one fault and this bug two, so the change was undone. No simulation
 showed the regression. Limiting the [delay for a returning member](bug-returning-member-deposes-leader.md) did not make the seed pass.
 
-**Test.** `ElectionTest.yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly` is expected to fail.
+**Fix.** The leader also times each member that it cannot reach and that a follower hears, while neither has a stalled disk. After
+700 ms, the follower's higher count applies at once. Stalls of a third member do not restart that timer. The counts are unchanged,
+so nothing changes unless a link is missing. It was shown in the simulation only, not on real processes.
+
+**Cost.** None in speed, format or protocol.
+
+**Test.** `ElectionTest.yieldsToFollowerThatReachesMoreMembersWhileAnotherStallsRepeatedly` was an expected failure. It now also requires
+exactly one handover, to a healthy follower, which the cut-off matcher then follows.

@@ -55,3 +55,18 @@ timeout. Its connections are now reset when the faults end.
 The brokers record whether a Logout is that of a drain. A cancel after it needs the reconnect timeout to have passed, which found
 [a bug](bug-crash-after-drain-logout.md). With every timeout changed to 0 behind the checker's back, 13 of 100 seeds failed. With 1 s
 changed to 90 s, none of 300 did: a late cancel counts only while no node is faulty, so `DrainScenarioTest` still holds that side.
+
+## Exceptions that a review rejected
+
+No seed of `bin/test` failed on these narrowings.
+
+| exception | now |
+| --- | --- |
+| An early cancel after a drain | Removed. A lost gateway explains a cancel only before the connection's Logout, and only after faults that lasted for `gateway_lost_timeout_ms` without a break. |
+| A cancel after a failed Logon | It needs a fault of the gateway's process, its disk or its link to the broker. A partition from the matchers no longer excuses it, nor a lost connection. |
+| One faulty follower as a lack of a leader, or as the cause of a skipped lease | Removed. The gateway must be faulty, or no majority may be healthy and linked to it and to each other. |
+| `confirm-disks` | Still not allowed by the interface, so each such seed is listed as a known limit: 15 of the first 1,200. It fails unless a matcher lost data, two restarted and a gateway stopped. |
+| A late BusinessMessageReject of a mass status request | Only without a leader, when "every request still gets a response within 2 s". |
+| An overtaken gap-filled request without a notice | Its gateway must have had a fault of its own, and a node that may have the only copy must have been unreachable at the next Logon. |
+
+`UnsentRangeChecker` now also runs in seeds with sequence resets. The first 1,200 seeds have 55 unsent numbers, and had 12.

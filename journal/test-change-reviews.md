@@ -71,7 +71,7 @@ These were read, and not run for the review.
 ## The narrowed checkers and the last changes
 
 This review read the checkers' diff since 58902170, and each part of a test's diff that removes a line. It ran nothing.
-The first four exceptions are no wider than at 58902170. All that it did not accept are still in the checkers.
+The first four exceptions are no wider than at 58902170. Those that it did not accept have [since been narrowed](strict-checks.md#exceptions-that-a-review-rejected).
 
 | change | verdict |
 | --- | --- |
