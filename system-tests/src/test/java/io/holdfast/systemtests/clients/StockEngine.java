@@ -7,6 +7,8 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.net.InetSocketAddress;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -98,8 +100,8 @@ public abstract class StockEngine implements AutoCloseable {
                 [DEFAULT]
                 ConnectionType=initiator
                 ReconnectInterval=1
-                StartTime=00:00:00
-                EndTime=00:00:00
+                StartTime=%tT
+                EndTime=%<tT
                 HeartBtInt=30
                 UseDataDictionary=Y
                 [SESSION]
@@ -110,6 +112,8 @@ public abstract class StockEngine implements AutoCloseable {
                 SocketConnectPort=%d
                 %s
                 """.formatted(
+                        // The engine logs out and resets its numbers at this time, which no test may reach.
+                        LocalTime.now(ZoneOffset.UTC).plusHours(12),
                         session.beginString(),
                         session.senderCompId(),
                         session.targetCompId(),
