@@ -8,12 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +49,38 @@ class StoppedClusterTest {
                 .containsExactly("matcher-0", "matcher-1", "matcher-2", "gateway-0", "gateway-1");
         assertThat(status.get("nodes").findValuesAsText("state")).containsOnly("unreachable");
         runCommand("drain-gateway", "gateway-0", "--config", config).assertFailure(UNAVAILABLE, "gateway-0");
+    }
+
+    @Test
+    void keepsNoOldKeyOfSortedCredentialsFile() throws IOException {
+        runCommand("credentials", "add", "admin", "--config", config).assertSuccess();
+        Path file = directory.resolve("credentials.csv");
+        List<String> lines = new ArrayList<>(Files.readAllLines(file));
+        Object[] arguments = {"credentials", "revoke", "admin", "--keep-newest", "--config", config};
+
+        Collections.reverse(lines.subList(1, lines.size()));
+        Files.write(file, lines);
+        runCommand(arguments).assertFailure(INVALID_INPUT, "private-admin.key");
+        assertThat(Files.readAllLines(file)).isEqualTo(lines);
+
+        Collections.reverse(lines.subList(1, lines.size()));
+        Files.write(file, lines);
+        assertThat(runCommand(arguments).assertSuccess().output()).contains("Removed 1 of 2");
+    }
+
+    @Test
+    void refusesMatcherHostThatDuplicatesAnAddress() throws IOException {
+        List<MatcherConfig> matchers = ClusterFile.readFile(config).config().matchers();
+        runCommand("replace-matcher", "matcher-1", "--host", "127.0.0.2", "--config", config)
+                .assertSuccess();
+        String text = Files.readString(config)
+                .replace(
+                        "port = " + matchers.get(1).port(),
+                        "port = " + matchers.get(0).port());
+        Files.writeString(config, text);
+        runCommand("replace-matcher", "matcher-1", "--host", "127.0.0.1", "--config", config)
+                .assertFailure(INVALID_INPUT, "is already on line");
+        assertThat(config).hasContent(text);
     }
 
     @Test

@@ -135,6 +135,15 @@ public final class CredentialsCommand {
                 throw new ConfigException(keys.credentialsPath(), "has no row for '" + name + "'");
             }
             List<Credential> revoked = owned.subList(0, owned.size() - (keepsNewest ? 1 : 0));
+            String owner = owned.getFirst().name();
+            Optional<String> currentKey = keepsNewest ? keys.findPublicKey(owner) : Optional.empty();
+            if (revoked.stream().anyMatch(credential -> currentKey.equals(Optional.of(credential.publicKey())))) {
+                throw new ConfigException(
+                        keys.credentialsPath(),
+                        "the last row of " + owner + " is not the key in " + keys.getPrivateKeyPath(owner)
+                                + "; move the row of " + currentKey.orElseThrow()
+                                + " to the end, or delete that file if its key is the old one");
+            }
             credentials.removeAll(revoked);
             keys.writeCredentials(credentials);
             return "Removed " + revoked.size() + " of " + owned.size() + " keys. Copy " + keys.credentialsPath()

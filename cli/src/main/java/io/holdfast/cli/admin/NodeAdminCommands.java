@@ -278,16 +278,18 @@ public final class NodeAdminCommands {
                     .map(NodeId::toString)
                     .toList();
             int port = file.config().matchers().get(matcher.index()).port();
-            // A node below version 4 accepts only a literal, and keeps it until its upgrade.
-            Broadcast broadcast = Broadcast.sendToEachNode(
-                    client,
-                    otherNodes,
-                    node -> Requests.createSetMatcherAddress(
-                            matcher.index(),
-                            status.getNode(node).maxVersion() >= ClusterVersion.V4 ? host : ipAddress,
-                            port));
-            broadcast.checkFailures();
-            file.replaceMatcherHost(matcher.index(), host);
+            Broadcast broadcast = file.replaceMatcherHost(matcher.index(), host, () -> {
+                // A node below version 4 accepts only a literal, and keeps it until its upgrade.
+                Broadcast result = Broadcast.sendToEachNode(
+                        client,
+                        otherNodes,
+                        node -> Requests.createSetMatcherAddress(
+                                matcher.index(),
+                                status.getNode(node).maxVersion() >= ClusterVersion.V4 ? host : ipAddress,
+                                port));
+                result.checkFailures();
+                return result;
+            });
             output.printResult(
                     "Rewrote " + file.path() + " and told " + broadcast.describeNodes() + ". Copy the file to every "
                             + "host, then start " + matcher + " on " + host + " with an empty data directory."

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,12 +116,17 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
         return path.resolveSibling(BrokersFile.FILE_NAME);
     }
 
-    /** Rewrites the host of one matcher, and its {@code bind_host} if that named the old host. */
-    public void replaceMatcherHost(int matcherIndex, String host) {
+    /** Rewrites the host of one matcher, and its {@code bind_host} if that named the old host, if the result is valid and {@code commit} then returns. */
+    public <T> T replaceMatcherHost(int matcherIndex, String host, Supplier<T> commit) {
         TomlDocument document = new TomlDocument(path);
         Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
         boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
-        document.replaceValues(table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+        TomlDocument newDocument = document.replaceValues(
+                table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+        validateNodeTables(newDocument);
+        T result = commit.get();
+        newDocument.writeFile();
+        return result;
     }
 
     private @Nullable TradingCalendar readCalendar() {
@@ -154,12 +160,16 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
     }
 
     private static void writeAfterCommit(TomlDocument document, Runnable commit) {
+        validateNodeTables(document);
+        commit.run();
+        document.writeFile();
+    }
+
+    private static void validateNodeTables(TomlDocument document) {
         document.getRootTable(ROOT_KEYS, TABLE_NAMES);
         NodeTables nodeTables = new NodeTables(document);
         nodeTables.readMatchers();
         nodeTables.readGateways();
-        commit.run();
-        document.writeFile();
     }
 
     private static Duration readSpinTime(Fields root, Duration defaultTime) {

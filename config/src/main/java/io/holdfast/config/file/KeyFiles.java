@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,14 @@ public record KeyFiles(
             throw new ConfigException(
                     getPrivateKeyPath(name), 1, credentialsPath + " does not list this key for " + name);
         }
+    }
+
+    /** Returns the public key for the private key file of {@code name}, if that file is present. */
+    public Optional<String> findPublicKey(String name) {
+        return Optional.of(getPrivateKeyPath(name))
+                .filter(FileStatus::isPresent)
+                .map(keyPath ->
+                        X25519Keys.derivePublicKey(readPrivateKey(keyPath).text()));
     }
 
     public Content readContent(NodeId localId) {

@@ -76,8 +76,8 @@ final class TomlDocument {
                 .toList();
     }
 
-    /** Sets string values in the file, and leaves its other lines as they are. Each key must have a line of its own. */
-    void replaceValues(Fields table, Map<String, String> newValues) {
+    /** Returns a copy with other string values, and its other lines as they are. Each key must have a line of its own. */
+    TomlDocument replaceValues(Fields table, Map<String, String> newValues) {
         List<String> newLines = new ArrayList<>(lines);
         newValues.forEach((key, value) -> {
             int lineIndex = table.getLineNumber(key) - 1;
@@ -87,7 +87,7 @@ final class TomlDocument {
             }
             newLines.set(lineIndex, lines.get(lineIndex).replaceFirst("[\"'].*?[\"']", '"' + value + '"'));
         });
-        new TomlDocument(file, newLines).writeFile();
+        return new TomlDocument(file, newLines);
     }
 
     /** Returns a copy with {@code text} at its end. */

@@ -160,7 +160,7 @@ class ClusterFileTest {
     @Test
     void rewritesOnlyTheHostOfOneMatcher() throws IOException {
         ClusterFile file = readFile(TEXT);
-        file.replaceMatcherHost(0, "localhost");
+        file.replaceMatcherHost(0, "localhost", () -> true);
         assertThat(Files.readString(file.path())).isEqualTo(TEXT.replaceFirst("127.0.0.1", "localhost"));
         assertThat(ClusterFile.readFile(file.path()).config().matchers())
                 .containsExactly(new MatcherConfig("localhost", 9000, 0));
