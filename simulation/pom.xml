@@ -11,7 +11,10 @@
 
   <properties>
     <!-- Most test classes use one thread, and this module takes longest. -->
-    <forkCount>0.25C</forkCount>
+    <forkCount>${simulation.forkCount}</forkCount>
+    <simulation.forkCount>0.25C</simulation.forkCount>
+    <!-- By default, the heap and the direct buffers of each fork may each take a quarter of the machine's memory. -->
+    <test.memoryOptions>-XX:+UseParallelGC -XX:ParallelGCThreads=4 -Xmx2300m -Xmn300m -XX:MaxDirectMemorySize=900m -XX:TrimNativeHeapInterval=2000</test.memoryOptions>
   </properties>
 
   <dependencies>
