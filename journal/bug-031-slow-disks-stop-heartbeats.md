@@ -25,6 +25,13 @@ without GapFillFlag. So a broker gets that instead, with the number that it expe
 TestRequest after an interval of silence, has nothing undelivered, and is not between the chunks of a resend. Any message that
 takes a new number needs a disk, so a longer stall, or one with a possible gap, still ends such a connection.
 
+**Why no new Heartbeat can leave.** Let N be the next number, and R a committed report, while no disk of the venue completes a write. In one
+run the gateway receives R and sends it as N. In another R is delayed, and it sends a Heartbeat as N. Then every node loses power. The
+disks are equal and intact, and both brokers expect N + 1. The first run forbids a new number for R, because a report must not repeat at
+the same gateway with its disk. The second requires one, or R is lost. So one of the two messages must wait for a disk, and for the
+report that would put a second commit on every order's path. What may leave without a number is a duplicate, or a SequenceReset, which
+makes an engine with a gap skip reports.
+
 **Test.** `KeepAliveSenderTest`. Its `sendsNewHeartbeatsWhileNoRecordBecomesDurable` is expected to fail.
 
 **Cost.** Each write to a socket copies its last message. Responses are still late while all disks are slow.

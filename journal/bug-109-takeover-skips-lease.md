@@ -18,6 +18,9 @@ A skip of 2,048 plus twice the requests that the Logon's MsgSeqNum shows was bui
 chunk. But a standby engine that knew nothing of an outage's 3,000 requests got a reply numbered 2,051 after 3,002, so it was
 removed. Nothing else bounds what a cut-off gateway has sent, so the skip cannot be below the ten minutes that a session must survive.
 
+No smaller skip would end the issue. A backup cannot tell a dead gateway from one that is cut off and still answers, so every takeover must
+skip all that the gateway was allowed to send, and some count of takeovers exhausts any range. The count is 2^31 / `sequence_lease`.
+
 **Test.** `SequenceRepairScenarioTest.fillsTheGapOfATakeoverInOneResendChunk` and
 `numbersATakeoverAboveAnOutageOfWhichTheBrokersStandbyKnowsNothing`. Its `skipsLessThanOneResendChunkInATakeover` is
 expected to fail.

@@ -19,11 +19,12 @@ with 34=2 and 789=2. The venue must keep the old numbering for one and the new f
 numbers do not help, because a gateway that is cut off may exchange any number of messages after its reply. Undoing a reset that
 the broker saw would resend wrong messages, so in doubt it stands, as if the reply had been lost in the network.
 
-**Why the other connection closes first.** This is a trade-off: skipping the lease in every move would avoid it, but 429 moves would
-then exhaust a 32-bit MsgSeqNum. A move from a reachable gateway skips no lease, so the reply takes the next
-number, and the old gateway must have promised to use none. If it is cut off after that promise, it cannot learn whether the
-reply was written. Sending could reuse a number, and staying silent breaks the 2 s of every response. So it must close. Asking
-for the promise is already the last step before the acceptance, after every check of the Logon.
+**Why the other connection must close.** Take two runs that differ only at the instant of the backup's write to its socket. In the first,
+the backup is cut off from all nodes, writes the reply and serves the broker. In the second it loses power and its disk before the write.
+The primary and the matchers get the same messages in both. In the first they must end the old connection: otherwise one session has two
+connections, whose requests execute under the same inbound numbers, and the old one continues below a reply that is numbered above all
+before it. So they end it in the second too. A further exchange before the write only moves that instant, and skipping the lease only lets
+the close follow the acceptance instead of preceding it by one commit.
 
 **Test.** `UnansweredLogonPropertyTest.resetsNothingIfTheGatewayIsLostBeforeItCouldReply`. Its `resetsNothingIfTheGatewayIsLost`
 and `RefusedLogonScenarioTest.keepsTheLiveConnectionIfAValidLogonFailsDuringTheHandover` are expected to fail.

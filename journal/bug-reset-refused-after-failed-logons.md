@@ -15,6 +15,12 @@ venue then has the same input from both brokers. Resetting one that has missed t
 cancels, and continuing the old numbers skips the orders that the other has queued. So it still refuses. Journaling the
 series would cover a restart; that was not built.
 
+**Why no rule covers every case.** An engine uses up a MsgSeqNum when it writes a Logon, also if the gateway dies before it reads or
+journals it. Let the old inbound number be 3. One broker resets and loses Logons 1 and 2 in that way. Another misses the reset and
+sends nothing. Both then send the same Logon 3 without tag 789, to a venue in the same state. The first needs a reply numbered 1, and the second
+its old number. A Logon with a wrong password must count as never received, because anyone could otherwise cause the reset of the
+second broker.
+
 **Test.** `SequenceRepairScenarioTest.acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber`, whose case with a
 restart is expected to fail, and `takesNoFailedLogonOfTheOldNumbersForAScheduledReset`.
 

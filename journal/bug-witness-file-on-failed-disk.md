@@ -11,6 +11,11 @@ stayed without a leader instead.
 before it stops. Serving without the deletion was rejected: after a crash, the old file would vouch for a log that lacks acknowledged orders.
 So a disk that fails for good during an outage, or hangs from less than 5 s before one, still ends that gateway's service.
 
+Writing the file only at a clean stop was tried. The gateway then resumed on its failed disk, but a bare majority no longer resumed after a
+gateway's restart in an outage (`OldDiskScenarioTest.resumesWithBareMajorityAfterGatewayRestartsDuringOutage`). That stops the whole venue
+instead of one gateway, so it was undone. A revocation in the log does not help, because the file matters exactly when the log may be old.
+Letting another gateway witness each commit first was not built.
+
 **Test.** `WitnessFileTest`.
 
 **Cost.** A gateway with a full disk that crashes during an outage is no witness afterwards.

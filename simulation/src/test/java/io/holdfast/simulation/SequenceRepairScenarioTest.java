@@ -9,6 +9,7 @@ import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two sides of a session disagree on its numbers, or an operator sets them. */
@@ -106,6 +107,48 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void skipsNoLeaseForALogonThatWasRefusedBesideALiveConnection() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        ScriptedBroker standby = venue.createStandby();
+        standby.tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(1000);
+        assertThat(standby.listMessages("35=5")).hasSize(1);
+        venue.broker.sendMessage("5", "58=Bye");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+
+        assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(logoutSeqNum + 1);
+    }
+
+    @Test
+    void numbersReportsAboveTheLogoutOfTheBackupAfterACrashInAnOutage() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        cutOffPrimary(venue);
+        venue.primary.powerOff();
+        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+        venue.endFaults();
+        venue.fillOrder(1);
+
+        venue.broker.tryLogOn(PRIMARY, 3, "789=3");
+
+        assertThat(getSeqNum(venue.waitForMessage("150=F"))).isEqualTo(logoutSeqNum + 1);
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(logoutSeqNum + 2);
+    }
+
+    @Test
+    void numbersTheReplyAboveALogoutFromBeforeASecondClose() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.broker.tryLogOn(PRIMARY, 1, "789=9");
+        assertThat(getSeqNum(venue.waitForMessage("35=5"))).isOne();
+
+        venue.closeDay();
+
+        assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(2);
+    }
+
+    @Test
     void answersATooLowLogonWhileTheSessionsGatewayIsDown() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.powerOff();
@@ -134,6 +177,35 @@ class SequenceRepairScenarioTest {
         assertThat(venue.requestOrdStatus()).isEqualTo("4");
         assertThat(venue.broker.listMessages("150=4")).hasSize(1);
         assertThat(venue.broker.listMessages("35=9")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 0", "0, 1"})
+    void refusesToSetOnlyOneNumberWhileAResetIsDue(int nextInboundSeqNum, int nextOutboundSeqNum) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        assertThat(venue.trySetSequenceNumbers(nextInboundSeqNum, nextOutboundSeqNum))
+                .isFalse();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isOne();
+    }
+
+    @Test
+    void skipsNoLeaseForALogoutFromBeforeTheOperatorsNumbers() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.broker.tryLogOn(PRIMARY, 1, "789=9");
+        venue.waitForMessage("35=5");
+        assertThat(venue.trySetSequenceNumbers(2, 9)).isTrue();
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("5", "58=Bye");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+
+        assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(logoutSeqNum + 1);
     }
 
     @Test

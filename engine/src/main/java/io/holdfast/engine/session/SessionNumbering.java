@@ -126,6 +126,12 @@ public final class SessionNumbering {
                 freezeFrontier(clientId, record);
             }
         }
+        if (table.hasLogoutAboveLease(sessionId)
+                && table.isLoggedOn(sessionId)
+                && record.nextInboundSeqNum() > rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)) {
+            // The broker has stayed on this connection, and its engine counts no Logout that was out of sequence.
+            clearLogoutCount(sessionId);
+        }
         rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
         startMoveIfRequested(record);
@@ -178,8 +184,10 @@ public final class SessionNumbering {
     public void scheduleResets() {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (directory.resetsAtEndOfDay(sessionId)) {
+                if (!rows.getFlag(sessionId, IS_RESET_DUE)) {
+                    clearLogoutCount(sessionId);
+                }
                 rows.setFlag(sessionId, IS_RESET_DUE, true);
-                clearLogoutCount(sessionId);
                 notifyIfLogoutRequired(sessionId);
             }
         }
@@ -197,6 +205,12 @@ public final class SessionNumbering {
         if (table.isServed(sessionId)) {
             return CommandOutcome.CONFLICT;
         }
+        // The command replaces a due reset, and only the operator knows whether the broker has reset the other number.
+        if (rows.getFlag(sessionId, IS_RESET_DUE)
+                && Math.min(nextInboundSeqNum, nextOutboundSeqNum) == 0
+                && table.version.isAtLeast(ClusterVersion.V4)) {
+            return CommandOutcome.INVALID;
+        }
         endEpoch(sessionId);
         if (table.isLoggedOn(sessionId) || nextOutboundSeqNum != 0) {
             saveFencedFrontier(sessionId);
@@ -206,15 +220,14 @@ public final class SessionNumbering {
         }
         if (nextInboundSeqNum != 0) {
             heldRequests.onSequenceReset(sessionId, table.getEpoch(sessionId));
-            if (table.version.isAtLeast(ClusterVersion.V4)) {
-                rows.setFlag(sessionId, IS_RESET_DUE, false);
-            } else {
+            if (!table.version.isAtLeast(ClusterVersion.V4)) {
                 endSubscriptions(sessionId);
             }
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
         }
         if (nextOutboundSeqNum != 0) {
             restartNumbering(sessionId, nextOutboundSeqNum);
+            clearLogoutCount(sessionId);
             // Closing an orphaned session keeps a later journal replay from moving the new frontier.
             rows.setFlag(sessionId, IS_UNTRUSTED, isDeliveryUncertain(sessionId));
             rows.setValue(sessionId, CONNECTION, CLOSED);
@@ -313,6 +326,10 @@ public final class SessionNumbering {
         if (table.outagePhases.isInOutage(sessionId)) {
             table.outagePhases.markLeaseSkipped(sessionId);
             rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease);
+            if (table.hasLogoutAboveLease(sessionId)) {
+                rows.addValue(sessionId, NEXT_SEQ_NUM, table.logoutCounts.getValue(sessionId, 0));
+                clearLogoutCount(sessionId);
+            }
         }
     }
 
