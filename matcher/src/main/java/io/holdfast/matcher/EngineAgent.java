@@ -46,6 +46,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ final class EngineAgent implements Agent {
     private final RecordExchange recordExchange;
     private final ArchiveService archive;
     private final LeaderTasks leaderTasks;
+    private final GatewayInput gatewayInput;
     private final GatewayOutput gatewayOutput;
     private final HeldCopyService heldCopies;
     private final OperatorService operators;
@@ -167,6 +169,7 @@ final class EngineAgent implements Agent {
                 metrics);
         status.addNoteSource(budgetMonitor::findNote);
         operators = new OperatorService(engine, replica, status, log, proposer, control, archive, environment);
+        status.addNoteSource(this::describeDeferredExpiries);
         engineMetrics = new EngineMetrics(metrics, engine, replica, archive, log, environment.getClock());
 
         MatcherLinks matcherLinks = new MatcherLinks();
@@ -193,6 +196,7 @@ final class EngineAgent implements Agent {
         };
         setGateways.accept(config.getGatewaySet());
         membership = new MembershipPublisher(config.getGatewaySet(), engine, setGateways);
+        gatewayInput = new GatewayInput(gatewayOutput, log, liveness, heldCopies, replica::isServing);
         History history = new History(environment);
         historyReplicator = new HistoryReplicator(history, environment.getClock());
         status.addRecoveryCondition(historyReplicator::isRecovering);
@@ -200,9 +204,7 @@ final class EngineAgent implements Agent {
                 NodeId.Kind.MATCHER, peerVersions.observeLinks(historyReplicator.observeLinks(matcherLinks), _ -> {}));
         router.setHandler(
                 NodeId.Kind.GATEWAY,
-                peerVersions.observeLinks(
-                        historyReplicator.observeLinks(new GatewayInput(gatewayOutput, log, liveness, heldCopies)),
-                        membership::onLinkOpened));
+                peerVersions.observeLinks(historyReplicator.observeLinks(gatewayInput), membership::onLinkOpened));
         gatewayOutages = new GatewayOutageRecorder(environment.getClock(), history, engine, liveness);
         commandRecorder = new CommandRecorder(history);
         incidents = new IncidentRecorder(nodeId, environment.getClock(), history);
@@ -278,7 +280,13 @@ final class EngineAgent implements Agent {
 
     /** Restored disks can elect a leader, which must issue no ExecID before the operator has recorded their loss. */
     private boolean mayCauseReports() {
-        return liveness.hasHeardGateway() || operators.hasReceivedSweepCommand();
+        return gatewayInput.hasHeardGateway() || operators.hasReceivedSweepCommand();
+    }
+
+    private @Nullable String describeDeferredExpiries() {
+        return replica.isLeader() && !mayCauseReports() && engine.getArchive().hasUnreportedExpiries()
+                ? "the expiries and the archive of the closed day are deferred until a gateway starts"
+                : null;
     }
 
     /** Only a leader's damage blocks a session, and a follower must keep its part in elections meanwhile. */

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.TradingDay;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.ListClosedDaysEncoder;
+import io.holdfast.protocol.sbe.NodeStatusDecoder;
+import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ResultPageDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -158,6 +162,40 @@ class LeaderTasksTest {
                 .isEqualTo(Reason.END_OF_DAY);
     }
 
+    /** The old schedule closes at 17:00, and the next entry is from 17:30. */
+    @Test
+    void aLeaderWithoutAGatewayDoesNotCloseByTheOldSchedule() {
+        restartWithoutGateways(new TradingDay(LocalTime.of(18, 0), ZoneId.of("America/New_York")));
+        shiftWallClocks(13 * HOUR_NS + HOUR_NS / 2);
+        cluster.simulator.runFor(3 * SECOND_NS);
+
+        assertThat(countClosedDaysAfterNextEntry()).isZero();
+    }
+
+    @Test
+    void aLeaderWithoutAGatewayDoesNotSkipTheCloseOfItsNewSchedule() {
+        restartWithoutGateways(new TradingDay(LocalTime.of(5, 0), ZoneId.of("America/New_York")));
+        shiftWallClocks(2 * HOUR_NS);
+        cluster.simulator.runFor(3 * SECOND_NS);
+
+        assertThat(countClosedDaysAfterNextEntry()).isOne();
+    }
+
+    @Test
+    void aLeaderHasANoteWhileExpiriesWaitForAGateway() {
+        restartWithoutGateways(TRADING_DAY);
+        assertThat(queryLeaderNote(1)).isEmpty();
+        shiftWallClocks(14 * HOUR_NS);
+        cluster.simulator.runFor(3 * SECOND_NS);
+        assertThat(countClosedDaysAfterNextEntry()).isOne();
+        assertThat(queryLeaderNote(2)).contains("until a gateway starts");
+
+        gateway.client.getNode().start();
+        cluster.simulator.runFor(SECOND_NS);
+
+        assertThat(queryLeaderNote(3)).isEmpty();
+    }
+
     @Test
     void aFollowerThatDivergesStops() {
         assertOnlyDivergedReplicaStops(follower);
@@ -166,6 +204,42 @@ class LeaderTasksTest {
     @Test
     void aLeaderThatDivergesStopsAndItsFollowersGoOn() {
         assertOnlyDivergedReplicaStops(leader);
+    }
+
+    /** Rests a day order, stops every node, and starts only the matchers. */
+    private void restartWithoutGateways(TradingDay tradingDay) {
+        ScriptedGateway secondGateway = cluster.addRegisteredGateway(1);
+        cluster.simulator.runFor(SECOND_NS / 10);
+        gateway.submitOrders(0, epoch, 2, 1);
+        cluster.simulator.runFor(SECOND_NS / 10);
+        gateway.client.getNode().kill();
+        secondGateway.client.getNode().kill();
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        cluster.setTradingDay(tradingDay);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.waitForLeader();
+        cluster.simulator.runFor(2 * SECOND_NS);
+    }
+
+    /** A new leader publishes its checksum, and that entry closes a day whose close is due. */
+    private int countClosedDaysAfterNextEntry() {
+        cluster.getNode(cluster.waitForLeader()).kill();
+        cluster.simulator.runFor(3 * SECOND_NS);
+        int currentLeader = cluster.waitForLeader();
+        ScriptedClient operator = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, 0));
+        operator.sendMessage(currentLeader, TestMessages.encodeMessage(new ListClosedDaysEncoder(), _ -> {}));
+        ResultPageDecoder page = operator.waitForMessage(currentLeader, new ResultPageDecoder(), _ -> true);
+        return TestMessages.splitItems(page::wrapItems).size();
+    }
+
+    private String queryLeaderNote(int operatorIndex) {
+        int currentLeader = cluster.waitForLeader();
+        ScriptedClient operator = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, operatorIndex));
+        operator.sendMessage(currentLeader, TestMessages.encodeMessage(new QueryNodeEncoder(), _ -> {}));
+        UnsafeBuffer note = new UnsafeBuffer();
+        operator.waitForMessage(currentLeader, new NodeStatusDecoder(), _ -> true)
+                .wrapNote(note);
+        return note.getStringWithoutLengthUtf8(0, note.capacity());
     }
 
     private void transferLeadership(int targetIndex) {

@@ -137,6 +137,34 @@ class DataLossScenarioTest {
         assertThat(findField(venue.waitForMessage("150=4"), 17)).isNotEqualTo(lostExecId);
     }
 
+    @Test
+    void reportsNoCancelIfTheLeaderHeardAGatewayOnlyWhileItWasRecovering() {
+        SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
+        venue.runForMs(100);
+        Map<SimulatedDisk, SimulatedDisk.Image> images = new LinkedHashMap<>();
+        venue.cluster.matchers.forEach(matcher ->
+                images.put(matcher.node.getDisk(), matcher.node.getDisk().captureImage()));
+        venue.requestOrdStatus();
+        venue.runForMs(1000);
+        venue.cluster.matchers.forEach(matcher -> matcher.node.powerOff());
+        images.forEach(SimulatedDisk::restoreImage);
+        venue.cluster.forgetAppliedEntries();
+        MatcherMember earlyMatcher = venue.cluster.matchers.getFirst();
+        earlyMatcher.startIfStopped();
+        venue.runForMs(2000);
+        venue.cluster.gateways.forEach(gateway -> gateway.node.kill());
+        venue.runForMs(100);
+
+        venue.cluster.matchers.forEach(ClusterMember::startIfStopped);
+        venue.runForMs(5000);
+        MatcherMember firstLeader = venue.cluster.findLeader().orElseThrow();
+        firstLeader.node.execute(() -> firstLeader.getLog().transferLeadership(0));
+        venue.runForMs(15_000);
+
+        assertThat(venue.cluster.findLeader()).contains(earlyMatcher);
+        assertThat(earlyMatcher.getGauge("resting_orders")).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
     void recordsTheLossOnceAlthoughAForcedMatcherReturnsLate(long commandIntervalNs) {

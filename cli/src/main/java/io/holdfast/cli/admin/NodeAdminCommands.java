@@ -210,7 +210,11 @@ public final class NodeAdminCommands {
         }
 
         private static Optional<String> findSuspensionNote(NodeStatus leader) {
-            return Optional.of(leader).filter(NodeStatus::hasSuspensionNote).map(NodeStatus::note);
+            // The suspension is the first note. The others change without a record of a loss.
+            return Optional.of(leader)
+                    .filter(NodeStatus::hasSuspensionNote)
+                    .map(NodeStatus::note)
+                    .map(note -> note.replaceFirst("; .*", ""));
         }
 
         private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {

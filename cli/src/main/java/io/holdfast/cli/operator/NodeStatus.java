@@ -93,6 +93,11 @@ public record NodeStatus(
         return note != null && note.contains("the last entry that survived");
     }
 
+    /** Tells whether the note says that the last closed day cannot be sealed without a gateway. */
+    public boolean hasDeferredExpiriesNote() {
+        return note != null && note.contains("deferred until a gateway starts");
+    }
+
     public boolean isMatcher() {
         return node.kind() == NodeId.Kind.MATCHER;
     }

@@ -117,6 +117,7 @@ public final class ClusterArchive implements Archive {
 
     private final OperatorClient client;
     private final List<NodeId> matchers = new ArrayList<>();
+    private boolean isGatewayRequired;
     private Instant leaderSeenTime = Instant.now();
     private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, /* hasLeader= */ false);
 
@@ -153,7 +154,10 @@ public final class ClusterArchive implements Archive {
     /** Merges what the reachable matchers know. */
     Listing fetchListing() {
         ClusterStatus status = client.waitForMatchers();
-        if (status.findLeader().isPresent()) {
+        // Such a leader seals no day, so it gets the same timeout as an absent one.
+        isGatewayRequired =
+                status.findLeader().filter(NodeStatus::hasDeferredExpiriesNote).isPresent();
+        if (status.findLeader().isPresent() && !isGatewayRequired) {
             leaderSeenTime = Instant.now();
         }
         matchers.clear();
@@ -229,7 +233,10 @@ public final class ClusterArchive implements Archive {
                 throw new CommandException(
                         CommandException.UNAVAILABLE,
                         "no reachable matcher has archived "
-                                + days.getLast().file.date() + " yet; see 'holdfast status'");
+                                + days.getLast().file.date() + " yet; "
+                                + (isGatewayRequired
+                                        ? "start a gateway, so that the day's expiries are reported"
+                                        : "see 'holdfast status'"));
             }
             Polling.sleepFor(POLL_INTERVAL);
         }

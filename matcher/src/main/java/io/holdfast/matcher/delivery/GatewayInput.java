@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import io.holdfast.protocol.sbe.QuerySessionDecoder;
 import io.holdfast.protocol.sbe.SubscribeDecoder;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 
 /** Checks and dispatches the messages from gateways that reach the engine loop, which are all but their commands. */
@@ -41,12 +42,25 @@ public final class GatewayInput implements LinkHandler {
     private final LogProxy log;
     private final GatewayLiveness liveness;
     private final LinkHandler heldCopies;
+    private final BooleanSupplier isServing;
+    private boolean hasHeardGateway;
 
-    public GatewayInput(GatewayOutput output, LogProxy log, GatewayLiveness liveness, LinkHandler heldCopies) {
+    public GatewayInput(
+            GatewayOutput output,
+            LogProxy log,
+            GatewayLiveness liveness,
+            LinkHandler heldCopies,
+            BooleanSupplier isServing) {
         this.output = output;
         this.log = log;
         this.liveness = liveness;
         this.heldCopies = heldCopies;
+        this.isServing = isServing;
+    }
+
+    /** Ignores the messages to a recovering matcher, whose disk may be older than what their gateway knows. */
+    public boolean hasHeardGateway() {
+        return hasHeardGateway;
     }
 
     @Override
@@ -58,6 +72,7 @@ public final class GatewayInput implements LinkHandler {
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         GatewayLink gateway = getGateway(link);
         liveness.recordMessage(gateway.clientId);
+        hasHeardGateway = hasHeardGateway || isServing.getAsBoolean();
         int templateId = checker.checkMessage(buffer, offset, length);
         switch (templateId) {
             case GatewayStatusDecoder.TEMPLATE_ID -> onGatewayStatus(gateway, buffer, offset);

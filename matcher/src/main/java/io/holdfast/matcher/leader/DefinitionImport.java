@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.TickEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntBiFunction;
 import org.agrona.MutableDirectBuffer;
 
@@ -29,13 +30,20 @@ final class DefinitionImport implements LeaderTask {
     private final Engine engine;
     private final CommandWriter writer;
     private final CloseSchedule schedule;
+    private final BooleanSupplier mayCauseReports;
     private final long reportRetentionNs;
     private final boolean hasVersion3Definition;
     private final List<ToIntBiFunction<MutableDirectBuffer, Integer>> rowEncoders = new ArrayList<>();
     private int nextRowIndex;
     private long nextTickNs;
 
-    DefinitionImport(ClusterConfig config, Engine engine, Proposer proposer, CloseSchedule schedule) {
+    DefinitionImport(
+            ClusterConfig config,
+            Engine engine,
+            Proposer proposer,
+            CloseSchedule schedule,
+            BooleanSupplier mayCauseReports) {
+        this.mayCauseReports = mayCauseReports;
         this.schedule = schedule;
         this.config = config;
         hasVersion3Definition = config.hasVersion3Definition();
@@ -67,7 +75,7 @@ final class DefinitionImport implements LeaderTask {
             submitRows(Math.min(nextRowIndex + ROWS_PER_STEP, rowCount));
         } else if (schedule.isSuperseded() && !hasCommittedSettings()) {
             // DayCloseScheduler proposes only the closes of this matcher's own schedule.
-            if (schedule.isCommittedCloseDue() && nowNs >= nextTickNs) {
+            if (schedule.isCommittedCloseDue() && nowNs >= nextTickNs && mayCauseReports.getAsBoolean()) {
                 nextTickNs = nowNs + TICK_INTERVAL_NS;
                 new TickEncoder().wrapAndApplyHeader(writer.buffer, 0, writer.header);
                 writer.submitFixedCommand(TickEncoder.BLOCK_LENGTH);

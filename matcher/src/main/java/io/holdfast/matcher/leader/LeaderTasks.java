@@ -42,13 +42,15 @@ public final class LeaderTasks {
                 config,
                 engine,
                 proposer,
-                new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs, environment.getClock()));
+                new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs, environment.getClock()),
+                mayCauseReports);
         activator = new VersionActivator(
                 engine, proposer, () -> Math.max(commonVersion.getAsInt(), definitions.getRequiredVersion()));
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);
-        reportingTasks.add(definitions);
+        // A schedule applies only from its entry, so it must not wait for a gateway.
+        tasks.add(definitions);
         reportingTasks.add(new BackgroundTicker(environment, engine, proposer));
         reportingTasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         reportingTasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
