@@ -157,7 +157,17 @@ class StorageLimitScenarioTest {
                     10 * BATCH_SIZE,
                     index -> formatCancel("C" + (firstIndex + index), "A" + (firstIndex + index))
                             + (hasCancelParties ? parties : ""));
-            venue.receiveMessages(heavy, 10 * BATCH_SIZE);
+            List<String> responses = venue.receiveMessages(heavy, 10 * BATCH_SIZE);
+            if (hasCancelParties) {
+                assertThat(responses.stream()
+                                .filter(response -> !response.contains(
+                                        response.contains("|150=4|") ? parties : "send a mass cancel"))
+                                .limit(1))
+                        .isEmpty();
+            }
+        }
+        if (hasCancelParties) {
+            heavy.sendMessage("q", "11=REST|530=7");
         }
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
@@ -340,8 +350,7 @@ class StorageLimitScenarioTest {
         String report = venue.exchangeMessage(heavy, addRoutingField(formatCancel("C1", "A1")) + parties);
 
         assertThat(report).contains("|150=4|", "|11=C1|");
-        KnownIssue.expectFailure("|57=D", () -> assertThat(report).contains("|57=D"));
-        KnownIssue.expectFailure("|448=TRADER|", () -> assertThat(report).contains("|448=TRADER|"));
+        assertThat(report).contains("|57=D", "|448=TRADER|");
     }
 
     @Test

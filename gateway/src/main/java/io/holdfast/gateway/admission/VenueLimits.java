@@ -17,6 +17,7 @@ public final class VenueLimits {
 
     boolean keepsCancelFields;
 
+    final SharedReserve cancelFieldBytes = new SharedReserve();
     private boolean isExhausted;
     private boolean isCritical;
     private long maxBacklogBytes = Long.MAX_VALUE;
@@ -48,6 +49,10 @@ public final class VenueLimits {
         keepsCancelFields = state.keepsCancelFields() == Flag.TRUE;
         isCritical = state.critical() == Flag.TRUE;
         maxBacklogBytes = state.maxBacklogBytes() > 0 ? state.maxBacklogBytes() : Long.MAX_VALUE;
+        cancelFieldBytes.setCapacity(state.maxCancelFieldBytes());
+        if (!isCritical()) {
+            cancelFieldBytes.clearUsage();
+        }
         byte[] bitmap = new byte[state.restrictedSessionsLength()];
         state.getRestrictedSessions(bitmap, 0, bitmap.length);
         restrictedSessions = BitSet.valueOf(bitmap);

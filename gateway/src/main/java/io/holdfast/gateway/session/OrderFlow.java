@@ -14,6 +14,8 @@ import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -150,6 +152,23 @@ final class OrderFlow {
                         == Reason.NONE.value();
     }
 
+    /** Returns the stored length of the request's routing and regulatory fields, or 0 if it cannot be represented. */
+    int measureAttributes(FixMessage message) {
+        int offset = queue.reserveRequest();
+        if (translator.translate(
+                        message, entry.getSessionId(), grant.sessionEpoch(), Reason.NONE, queue.getBuffer(), offset)
+                < 0) {
+            return 0;
+        }
+        OrderRequestDecoder request =
+                new OrderRequestDecoder().wrapAndApplyHeader(queue.getBuffer(), offset, new MessageHeaderDecoder());
+        request.skipClOrdId();
+        request.skipOrigClOrdId();
+        request.skipSymbol();
+        request.skipAccount();
+        return request.attributesLength();
+    }
+
     /** Takes note of an unstored answer. Returns false if it is a repeat, or belongs to an earlier connection. */
     boolean tryRecordUnstoredAnswer(ReportDecoder answer) {
         boolean isNew = answer.inboundSeqNum() > lastAnsweredSeqNum
@@ -171,9 +190,6 @@ final class OrderFlow {
                 .putLong(
                         offset + Messages.HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset(),
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
-        if (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST && admission.mustOmitCancelFields(clock.getNowNs())) {
-            length = AttributeTruncation.truncateAttributes(queue.getBuffer(), offset);
-        }
         int sizeBefore = queue.getSizeBytes();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
         if (refusal != Reason.NONE

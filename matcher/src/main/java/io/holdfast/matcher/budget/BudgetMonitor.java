@@ -135,6 +135,7 @@ public final class BudgetMonitor {
                 usedFraction,
                 usage.computeMaxBacklogBytes(budget, gatewayCount),
                 budget.hasRoomForCancelFields(counters.restingOrderCount()),
+                budget.computeMaxCancelFieldBytes(gatewayCount),
                 nowNs);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);

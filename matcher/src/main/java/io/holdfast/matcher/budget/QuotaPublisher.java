@@ -76,6 +76,7 @@ final class QuotaPublisher {
             double usedFraction,
             long maxBacklogBytes,
             boolean keepsCancelFields,
+            long maxCancelFieldBytes,
             long nowNs) {
         if (restrictedSessions.isEmpty() && nowNs < nextIdleBroadcastNs) {
             return;
@@ -88,6 +89,7 @@ final class QuotaPublisher {
                 .critical(Messages.toFlag(usedFraction >= FairShare.CRITICAL_FRACTION))
                 .maxBacklogBytes(maxBacklogBytes)
                 .keepsCancelFields(Messages.toFlag(keepsCancelFields))
+                .maxCancelFieldBytes(maxCancelFieldBytes)
                 .putRestrictedSessions(bitmap, 0, bitmap.length)
                 .limit();
         gateways.onMessage(buffer, 0, length);

@@ -59,6 +59,11 @@ record StorageSize(long memoryBytes, long diskBytes) {
         return restingOrderCount * Messages.MAX_ATTRIBUTES_LENGTH <= diskBytes * CANCEL_FIELDS_FRACTION;
     }
 
+    /** Returns one gateway's part of this budget's room for the own fields of cancels. */
+    long computeMaxCancelFieldBytes(int gatewayCount) {
+        return Math.max(1, (long) (diskBytes * CANCEL_FIELDS_FRACTION / Math.max(1, gatewayCount)));
+    }
+
     double computeMemoryFractionOf(StorageSize budget) {
         return (double) memoryBytes / Math.max(1, budget.memoryBytes);
     }
