@@ -307,7 +307,7 @@ The product changed between these runs, so no commit has passed 20,000 new seeds
 | 4500137 | Product, open | [Repeated stalls block a handover](bug-flapping-member-blocks-handover.md). |
 | 1004000097 | Product, fixed | While a gateway reloaded aliases, a cancel of a refused order got no notice. |
 | 29001064 | Product | An [image from an outage](bug-068-restored-gateway-image.md) lacked the outage's end, so reports repeated without 97=Y. |
-| 24000558 | Not traced | A gateway stopped for another process's epoch, as it did at a forced recovery in 20000018. The simulated operator now restarts it. |
+| 24000558 | Not traced | A gateway stopped for another process's epoch, as it did at a forced recovery in 20000018. The simulated operator now restarts it, and the seed passes. |
 | 16000366 | Known issue, which the schedule now avoids | It took a journal mark for committed, and so restored the image that is a known issue. |
 | 23000157 | Schedule, fixed | A retired machine stayed off. |
 | 21100967, 26000086 | Checker, fixed | It expected a cancel after a disconnect that the gateway had not seen before a move, and after an abandoned Logon. |
