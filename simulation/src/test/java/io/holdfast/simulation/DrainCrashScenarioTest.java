@@ -56,6 +56,19 @@ class DrainCrashScenarioTest {
     }
 
     @Test
+    void sendsNoLogoutOfADrainAtAShutdownUnlessItsTimeoutIsCommitted() {
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        venue.cluster.matchers.forEach(
+                matcher -> venue.simulator.getNetwork().blockDirection(venue.primary, matcher.node));
+        SimulatedOperator.setDraining(venue.simulator, gateway, true, 90);
+        venue.runForMs(1000);
+
+        venue.primary.execute(() -> gateway.requestShutdown(() -> {}));
+
+        assertThat(venue.waitForMessage("35=5")).contains("|58=The gateway is stopping");
+    }
+
+    @Test
     void cancelsOrdersWithoutTheReconnectTimeoutIfTheCrashPrecedesTheLogout() {
         venue.cluster.matchers.forEach(
                 matcher -> venue.simulator.getNetwork().blockDirection(matcher.node, venue.primary));

@@ -52,8 +52,10 @@ public final class SessionMover {
         }
     }
 
+    /** Requires a pending move for every session. It replaces an announced one whose reconnect timeout is not committed. */
     public void logOutAll() {
-        logOutThrough(Long.MAX_VALUE);
+        logOutThrough(records.getCommittedPosition());
+        announcedMoves.clear();
         pendingMoves.forEach(ActiveSession::logOutForMove);
         pendingMoves.clear();
     }
