@@ -69,6 +69,35 @@ class GatewayLossScenarioTest {
     }
 
     @Test
+    void firesAtTheTimeoutAcrossALeaderChange() {
+        venue.primary.pause();
+        venue.runForMs(2500);
+        cluster.findLeader().orElseThrow().node.kill();
+
+        venue.runForMs(400);
+        assertThat(countRestingOrders()).isOne();
+        venue.runForMs(200);
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
+    void doesNotFireInALeaderChangeIfOnlyTheOldLeaderHeardTheGateway() {
+        MatcherMember leader = cluster.findLeader().orElseThrow();
+        for (MatcherMember matcher : cluster.matchers) {
+            if (!matcher.equals(leader)) {
+                venue.simulator.getNetwork().partition(venue.primary, matcher.node);
+            }
+        }
+        venue.runForMs(10_000);
+        leader.node.kill();
+        venue.runForMs(1500);
+
+        venue.endFaults();
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
     void doesNotFireAfterEveryLinkWasDown() {
         cluster.members.forEach(first ->
                 cluster.members.forEach(second -> venue.simulator.getNetwork().partition(first.node, second.node)));

@@ -34,6 +34,12 @@ public final class GatewayLiveness {
     private long runningTimeNs;
     private long lastIterationNs;
     private long staleInputEndNs;
+    private long lastBatchNs = -GatewayLossGate.MIN_OUTAGE_NS;
+    private long outageEndNs;
+
+    /** By gateway: the running time of its last applied batch. */
+    private final Long2LongHashMap batchTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     private final BitSet idsWithCancels = new BitSet();
     private final BitSet linkedIds = new BitSet();
 
@@ -159,9 +165,27 @@ public final class GatewayLiveness {
         return freshInputTimesNs.get(clientId) > lastIterationNs - durationNs;
     }
 
-    /** Counts every gateway's silence from now. */
+    void recordAppliedBatch(int clientId) {
+        if (isInOutage()) {
+            outageEndNs = runningTimeNs;
+        }
+        lastBatchNs = runningTimeNs;
+        batchTimesNs.put(clientId, runningTimeNs);
+    }
+
+    /**
+     * Keeps only the silence that the log confirms, because the previous leader may have heard a gateway that this node did not.
+     * It starts after the gateway's last applied batch and after the last outage.
+     */
     public void resetSilence() {
-        Arrays.fill(lastHeardNs, runningTimeNs);
+        long startNs = isInOutage() ? runningTimeNs : outageEndNs;
+        Arrays.setAll(
+                lastHeardNs,
+                clientId -> Math.max(lastHeardNs[clientId], Math.max(startNs, batchTimesNs.get(clientId))));
+    }
+
+    private boolean isInOutage() {
+        return runningTimeNs - lastBatchNs >= GatewayLossGate.MIN_OUTAGE_NS;
     }
 
     private LossReports getLossReports(int clientId) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 public final class GatewayLossGate {
     /** Each gateway commits four entries a second, so this long without one is an outage. */
-    private static final long MIN_OUTAGE_NS = 1_000_000_000L;
+    static final long MIN_OUTAGE_NS = 1_000_000_000L;
 
     /** What a ClientLost may take after the timeout. It bounds how long a leader keeps the gate closed. */
     private static final long COMMIT_TIMEOUT_NS = 1_000_000_000L;
@@ -47,6 +47,7 @@ public final class GatewayLossGate {
     }
 
     public void onGatewayProgress(int clientId) {
+        liveness.recordAppliedBatch(clientId);
         overdueCancels.onGatewayProgress(clientId);
     }
 
