@@ -17,14 +17,22 @@ order, and the outcome the new one. No design avoids that: the gateway gets the 
 the day, the right order differs, and the notice is due within 2 s. The same holds for a refusal of an earlier connection that is committed
 while the gateway is cut off.
 
-Two cases have no such proof. The duplicate of a ClOrdID that is evicted or not loaded yet still counts as a first use in a notice.
-And after a Logon with more than 8 MiB of undelivered reports, a notice can include a fill that is still to come. Withholding those notices
-would make every cancel of such a session [late](bug-067-no-notice-for-unloaded-order.md).
+**A ClOrdID that the cache lacks.** The duplicate of an evicted or unloaded ClOrdID also passed for a first use. Withholding every notice that
+follows a pending or refused request would make a busy gateway late for brokers that reuse nothing. So:
+
+| the first use is | the gateway |
+| --- | --- |
+| evicted | Has its key in a Bloom filter of the day. A request with such a ClOrdID leads nowhere in the cache, and a cancel that names it [asks a matcher](bug-067-no-notice-for-unloaded-order.md). |
+| beyond what the table can load | Continues the load into the filter alone. |
+| not loaded yet | Withholds the notices that follow a pending or refused request until the load ends, and for the connection if the load shows a duplicate. |
+
+**An unreported fill.** After a Logon with more than 8 MiB of undelivered reports, the loaded orders are ahead of the reports sent, and a
+notice included a fill that was still to come. Until those reports are sent, only an order without a fill or a second ClOrdID gets a notice.
 
 **Tests.** `OutageOutcomePropertyTest`, which no longer leaves these duplicates out, and
 `ReusedClOrdIdNoticeScenarioTest.cancelsNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet`.
 `describesTheOrderOfItsOutcomeAfterAMissedClose` is expected to fail.
-So are `describesTheFirstUseOfAnEvictedClOrdIdAfterItsDuplicate`, and, for the fill after a Logon with 141=Y,
-`LogonBacklogNoticeScenarioTest.includesNoUnreportedFillInTheNoticeIfTheBacklogExceeds8MiB`.
+The three `describesNoOrderThroughTheDuplicateOf…` tests, `OrderTrackerTest` and `LogonBacklogNoticeScenarioTest` hold the last two fixes.
 
 **Cost.** A ClOrdID without an order takes an order record until the close, on the matchers and the gateway. From cluster version 4.
+The filter takes up to 5% of the heap, once the day's orders exceed the table. A withheld notice, or a false positive of the filter, is a late response.

@@ -11,12 +11,14 @@ it, so the wait needed a timeout.
 **Fix.** The leader defers such a copy, and the node goes on with the other sessions' copies. It keeps its file and repeats the
 pass. Only the session's own Logon ends the wait, and it waits for that pass.
 
-**Still open.** A gateway that restarts with a damaged journal submits the held requests after the damage, even if the copies of the
-destroyed ones are on nodes that are down. They may also be lost for good, and the gateway serves nobody until its journal is committed.
-Handing those requests to the matchers as copies would keep the order; that was not built.
-`HeldCopyScenarioTest.keepsTheOrderOfADamagedJournalWhileItsCopiesAreUnreachable` is expected to fail.
+A gateway that restarted with a damaged journal submitted the held requests after the damage, even if the copies of the destroyed ones
+were on nodes that were down. It cannot wait for them, because it serves nobody until its journal is committed. It now moves those requests
+to its own file of copies, so the leader defers them like any other.
 
-**Tests.** In `HeldCopyScenarioTest`: `keepsTheOrderOfCancelsWhoseGatewayStaysSilent`,
+**What remains.** If that file cannot be written for 2 s, the gateway submits them as before.
+
+**Tests.** In `HeldCopyScenarioTest`: `keepsTheOrderOfCancelsWhoseGatewayStaysSilent`, `keepsTheOrderOfADamagedJournalWhileItsCopiesAreUnreachable`,
+`appliesTheCancelsAfterADestroyedOneWithoutACopyBeforeTheLogonReply`,
 `appliesAnotherSessionsCopyAndLogonWithoutReorderingTheCancels` and `keepsTheOrderOfCopiesOnTwoNodesAfterTheirGatewayHasLostItsDisk`.
 `appliesTheCopiesBehindADamagedOneBeforeTheLogonReply` had relied on the timeout, and now logs on.
 

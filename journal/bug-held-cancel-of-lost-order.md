@@ -7,10 +7,11 @@ cancelled the old order, which the recovery had opened again.
 
 **Cause.** If the order of the notice did not exist, the matchers assumed that a close had freed it, and followed the ClOrdID.
 
-**Fix.** They assume that only for an OrderID from before their last close. Otherwise the cancel gets an OrderCancelReject. A copy
-that arrives only after a further close still follows the ClOrdID.
+**Fix.** Each forced recovery records the range of OrderIDs that its lost entries may have issued. A held request whose notice has such an
+OrderID gets an OrderCancelReject. Comparing the OrderID with the last close came first, and failed for a copy that arrived after the next one.
 
-**Test.** `ReusedClOrdIdNoticeScenarioTest.cancelsNoEarlierOrderWithTheClOrdIdOfOneThatARecoveryHasLost`.
-`cancelsNoEarlierOrderIfTheCopyForALostOrderArrivesAfterTheNextClose` is expected to fail: that copy cancels the old order.
+**Tests.** In `ReusedClOrdIdNoticeScenarioTest`: `cancelsNoEarlierOrderWithTheClOrdIdOfOneThatARecoveryHasLost` and
+`cancelsNoEarlierOrderIfTheCopyForALostOrderArrivesAfterTheNextClose`.
 
-**Cost.** From cluster version 4.
+**Cost.** A state region, from cluster version 4. A recovery under an earlier version did not record where its range starts, so every
+OrderID from before it that has no order counts as lost.
