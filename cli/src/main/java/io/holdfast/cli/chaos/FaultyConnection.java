@@ -105,6 +105,11 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     }
 
     @Override
+    public long getLastHandshakeStepNs() {
+        return getSocket().getLastHandshakeStepNs();
+    }
+
+    @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
     }
