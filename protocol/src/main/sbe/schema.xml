@@ -1209,7 +1209,19 @@
     <field name="endRunIndex" id="5" type="int32"
            description="The numbers are those of the runs from firstRunIndex and below this one"/>
     <field name="lateEpoch" id="6" type="int32"
-           description="Not 0: they are those of this epoch's LateRuns instead"/>
+           description="Above 0: they are those of this epoch's LateRuns instead. -1: the range is that of a seal, after which a resend may still write them"/>
+  </sbe:message>
+
+  <!-- In the report store: an epoch has no closing record, and may have written messages without a record under the numbers from firstSeqNum
+       and below endSeqNum. It replaces the epoch's earlier UnclosedEpoch. -->
+  <sbe:message name="UnclosedEpoch" id="233" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="gatewayIndex" id="3" type="int32"/>
+    <field name="firstSeqNum" id="4" type="int64"/>
+    <field name="endSeqNum" id="5" type="int64"/>
+    <field name="awaitsRecords" id="6" type="Flag"
+           description="The gateway may still commit the epoch's last records"/>
   </sbe:message>
 
   <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report.

@@ -94,6 +94,7 @@ final class EngineState {
                 runs,
                 new UnsentNumbers(memory, trailAmendments),
                 new FencedEpochs(memory, streams, trailAmendments),
+                trailAmendments,
                 store,
                 heldRequests,
                 movingSessions,
@@ -106,11 +107,10 @@ final class EngineState {
         this.orderRates = new OrderRateStates(memory, directory);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
         this.archivedSessions = new ArchivedSessions(memory, directory);
-        this.closedDays = new ClosedDays(
-                memory,
-                store.getSegments(),
-                archivedSessions,
-                dayStartPosition -> runs.storeLastRuns(directory.getSessionCount(), dayStartPosition));
+        this.closedDays = new ClosedDays(memory, store.getSegments(), archivedSessions, dayStartPosition -> {
+            runs.storeLastRuns(directory.getSessionCount(), dayStartPosition);
+            numbering.onDaySealed();
+        });
         this.failoverDelays = new FailoverDelays(memory, store);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }

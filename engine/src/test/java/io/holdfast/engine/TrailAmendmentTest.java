@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
+import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import io.holdfast.protocol.sbe.UnsentRangeDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,6 +48,18 @@ class TrailAmendmentTest {
         assertThat(listAmendments()).containsExactly("late 4+2", "late 6+0", "late 7+0", "unsent 7-8");
         assertThat(session.getState(BACKUP).nextOutboundSeqNum()).isEqualTo(replySeqNum + 3);
         assertThat(session.resendAll()).containsExactly("2=1", "3=local");
+    }
+
+    @Test
+    void marksFencedEpochAsUnclosedUntilItsClosingRecord() {
+        session.logOn(PRIMARY);
+        session.sendOrders(3);
+        session.logOn(BACKUP);
+        assertThat(listAllAmendments()).containsExactly("unclosed 2-?");
+
+        closeEpoch(/* epoch= */ 1, /* reportIndex= */ 2, encodeSummary(0, 0, 4));
+
+        assertThat(listAllAmendments()).containsExactly("unclosed 2-?", "late 2+2", "unclosed 4-4");
     }
 
     @Test
@@ -144,6 +157,12 @@ class TrailAmendmentTest {
     }
 
     private List<String> listAmendments() {
+        return listAllAmendments().stream()
+                .filter(text -> !text.startsWith("unclosed"))
+                .toList();
+    }
+
+    private List<String> listAllAmendments() {
         List<String> amendments = new ArrayList<>();
         long cursor = TrailAmendments.FIRST_CURSOR;
         while (cursor != 0) {
@@ -171,6 +190,11 @@ class TrailAmendmentTest {
         if (Messages.getTemplateId(message, 0) == LateRunDecoder.TEMPLATE_ID) {
             LateRunDecoder run = new LateRunDecoder().wrapAndApplyHeader(message, 0, header);
             return "late " + run.firstSeqNum() + "+" + run.reportCount();
+        }
+        if (Messages.getTemplateId(message, 0) == UnclosedEpochDecoder.TEMPLATE_ID) {
+            UnclosedEpochDecoder epoch = new UnclosedEpochDecoder().wrapAndApplyHeader(message, 0, header);
+            return "unclosed " + epoch.firstSeqNum() + "-"
+                    + (epoch.awaitsRecords() == Flag.TRUE ? "?" : epoch.endSeqNum());
         }
         UnsentRangeDecoder range = new UnsentRangeDecoder().wrapAndApplyHeader(message, 0, header);
         return "unsent " + range.firstSeqNum() + "-" + range.endSeqNum();

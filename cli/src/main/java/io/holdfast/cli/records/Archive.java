@@ -19,6 +19,9 @@ public interface Archive {
     /** Returns the days of {@code date}, oldest first. There is none if it lies between two other dates, as a holiday does. */
     List<ArchiveFile> findDays(LocalDate date);
 
+    /** Returns the readable files of the days after {@code dayNumber}, as of {@link #findDays} and oldest first. */
+    List<ArchiveFile> listFilesAfter(int dayNumber);
+
     ArchiveBlock readBlock(ArchiveFile file, BlockAddress address);
 
     /** Fails a command, after its output, unless {@code date} is proven to have no other day than {@link #findDays} returned. */

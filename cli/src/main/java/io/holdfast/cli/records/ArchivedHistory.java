@@ -1,18 +1,18 @@
 package io.holdfast.cli.records;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.LateRunDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PurgedReportDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import io.holdfast.protocol.sbe.UnsentRangeDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The messages of one session on one archived date. A first pass finds their numbers, which follow them in the files. */
 final class ArchivedHistory {
+    /** Bounds the search for a gateway that has never returned. */
+    private static final int MAX_LATER_DAY_COUNT = 7;
+
     private final DateReader reader;
     private final SessionIdentities sessions;
     private final FailoverIndex failovers;
@@ -35,7 +38,7 @@ final class ArchivedHistory {
     /** The index of the session's last report before the date, or -1 if the date numbers none of its reports. */
     private final long baseReportIndex;
 
-    private final boolean isComplete;
+    private boolean isComplete;
 
     /** Runs the first pass, which also fills {@code sessions} and {@code failovers}. */
     ArchivedHistory(DateReader reader, SessionIdentities sessions, FailoverIndex failovers, String senderCompId) {
@@ -45,13 +48,34 @@ final class ArchivedHistory {
         this.senderCompId = senderCompId;
         Pass pass = new Pass(this::addNumbering, (_, _) -> {});
         isComplete = reader.readItems((message, isOfDay) -> {
-            int templateId = Messages.getTemplateId(message, 0);
-            if (templateId == LateRunDecoder.TEMPLATE_ID || templateId == UnsentRangeDecoder.TEMPLATE_ID) {
-                amender.addAmendment(message, sessions.findSessionId(senderCompId), isOfDay);
-            }
+            amender.addAmendment(message, sessions.findSessionId(senderCompId), isOfDay);
             pass.onItem(message, isOfDay);
         });
         baseReportIndex = pass.foundBaseIndex;
+    }
+
+    /** Takes what the next days have of a gateway that returned, or a reset that came, after the date's seal. */
+    void addLaterAmendments(Archive archive) {
+        List<ArchiveFile> laterDays = archive.listFilesAfter(reader.getLastDayNumber());
+        int sessionId = sessions.findSessionId(senderCompId);
+        amender.markSealed();
+        for (int index = 0;
+                index < Math.min(laterDays.size(), MAX_LATER_DAY_COUNT) && amender.awaitsAmendments();
+                index++) {
+            ArchiveFile file = laterDays.get(index);
+            if (file.day().dayNumber() != reader.getLastDayNumber() + 1 + index) {
+                return;
+            }
+            try {
+                isComplete &= archive.readDay(
+                        file,
+                        new SessionIdentities(),
+                        (message, _) -> amender.addAmendment(message, sessionId, /* isOfDay= */ false));
+            } catch (CommandException _) {
+                // A damaged later day leaves the doubt, which fails the command after its output.
+                return;
+            }
+        }
     }
 
     void readMessages(Consumer<StoredMessage> consumer) {
@@ -68,6 +92,10 @@ final class ArchivedHistory {
             }
         }));
         merger.finishTrail();
+    }
+
+    TrailAmender getAmender() {
+        return amender;
     }
 
     boolean isComplete() {

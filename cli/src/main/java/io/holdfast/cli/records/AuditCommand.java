@@ -45,6 +45,7 @@ public final class AuditCommand implements Runnable {
     private final SessionIdentities sessions = new SessionIdentities();
     private final FailoverIndex failovers = new FailoverIndex();
     private final PendingStatusCheck pendingStatuses = new PendingStatusCheck();
+    private final TrailCheck trailCheck = new TrailCheck();
 
     /** Reads the session's messages in the order sent, as often as it is called. */
     private interface History {
@@ -77,7 +78,9 @@ public final class AuditCommand implements Runnable {
         TrailAmender amender = new TrailAmender();
         source.listAmendments(sessionId)
                 .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
+        trailCheck.addAmender(amender);
         printMessages(consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer));
+        trailCheck.requireExactTrail();
     }
 
     private void printArchivedDate(Archive archive, LocalDate archivedDate) {
@@ -89,11 +92,16 @@ public final class AuditCommand implements Runnable {
         List<ArchivedHistory> histories = readers.stream()
                 .map(reader -> new ArchivedHistory(reader, sessions, failovers, senderCompId))
                 .toList();
+        for (ArchivedHistory history : histories) {
+            history.addLaterAmendments(archive);
+            trailCheck.addAmender(history.getAmender());
+        }
         printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         archive.requireWholeDate(archivedDate);
         pendingStatuses.requireKnownStatuses();
+        trailCheck.requireExactTrail();
     }
 
     private void printMessages(History history) {
@@ -110,10 +118,12 @@ public final class AuditCommand implements Runnable {
             pendingStatuses.addRecord(record, isSelected);
             if (isSelected) {
                 isFound.set(true);
+                trailCheck.addPrintedMessage(record.message());
                 output.printResult(record.formatFix() + (isExplained ? record.formatRequest() : ""), record.toRow());
             }
         });
         if (!isFound.get() && (clOrdId != null || orderId != null)) {
+            trailCheck.requireExactTrail();
             throw new CommandException(CommandException.REFUSED, senderCompId + " has no stored report of that order");
         }
     }

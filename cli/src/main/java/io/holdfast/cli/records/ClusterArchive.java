@@ -205,6 +205,16 @@ public final class ClusterArchive implements Archive {
     }
 
     @Override
+    public List<ArchiveFile> listFilesAfter(int dayNumber) {
+        return lastListing.days.stream()
+                .filter(day -> !day.isRemoved
+                        && !day.holders.isEmpty()
+                        && day.file.day().dayNumber() > dayNumber)
+                .map(Day::file)
+                .toList();
+    }
+
+    @Override
     public void requireWholeDate(LocalDate date) {
         if (!lastListing.toCurrentCatalog().coversDate(date)) {
             throw new CommandException(

@@ -50,6 +50,10 @@ final class DateReader {
         return readers;
     }
 
+    int getLastDayNumber() {
+        return files.getLast().day().dayNumber();
+    }
+
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
     boolean readItems(ItemDecoder.ItemHandler handler) {
         boolean isComplete = true;

@@ -52,6 +52,11 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
+    public List<ArchiveFile> listFilesAfter(int dayNumber) {
+        return files.stream().filter(file -> file.day().dayNumber() > dayNumber).toList();
+    }
+
+    @Override
     public void requireWholeDate(LocalDate date) {
         if (catalog.coversDate(date)) {
             return;

@@ -1,55 +1,103 @@
 package io.holdfast.cli.records;
 
 import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.engine.session.UnsentNumbers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LateRunDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import io.holdfast.protocol.sbe.UnsentRangeDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Inserts the LateRuns into one session's trail, and removes the numbers that were never written to a socket. */
 final class TrailAmender {
-    private final List<LateRunDecoder> lateRuns = new ArrayList<>();
+    /** Gateways return in any order, and the files of two days overlap. */
+    private final Set<LateRunDecoder> lateRuns = new TreeSet<>(
+            Comparator.comparingInt(LateRunDecoder::sessionEpoch).thenComparingLong(LateRunDecoder::firstSeqNum));
+
     private final List<UnsentRangeDecoder> unsentRanges = new ArrayList<>();
+    private final UnclosedEpochs unclosedEpochs = new UnclosedEpochs();
+
+    /** Of the reports that a reset has numbered again although an earlier number is not proven unsent. */
+    private final Set<Long> renumberedIndexes = new HashSet<>();
+
+    private boolean isSealed;
 
     /**
-     * Keeps the LateRun or UnsentRange {@code message} if it is for {@code sessionId}.
+     * Keeps {@code message} if it is a LateRun, UnsentRange or UnclosedEpoch of {@code sessionId}.
      *
-     * @param isOfDay false if its local message belongs to another date
+     * @param isOfDay false if it belongs to a later date, which counts only if it continues an epoch of this one
      */
     void addAmendment(DirectBuffer message, int sessionId, boolean isOfDay) {
-        DirectBuffer copy = ArchivedHistory.copyMessage(message);
-        if (Messages.getTemplateId(copy, 0) == LateRunDecoder.TEMPLATE_ID) {
-            LateRunDecoder run = new LateRunDecoder().wrapAndApplyHeader(copy, 0, new MessageHeaderDecoder());
-            if (run.sessionId() == sessionId && (isOfDay || run.reportCount() > 0)) {
-                lateRuns.add(run);
+        switch (Messages.getTemplateId(message, 0)) {
+            case LateRunDecoder.TEMPLATE_ID -> {
+                LateRunDecoder run = new LateRunDecoder()
+                        .wrapAndApplyHeader(ArchivedHistory.copyMessage(message), 0, new MessageHeaderDecoder());
+                if (run.sessionId() == sessionId
+                        && (isOfDay || run.reportCount() > 0 || unclosedEpochs.awaitsRecords(run.sessionEpoch()))) {
+                    lateRuns.add(run);
+                }
             }
-        } else {
-            UnsentRangeDecoder range = new UnsentRangeDecoder().wrapAndApplyHeader(copy, 0, new MessageHeaderDecoder());
-            if (range.sessionId() == sessionId) {
-                unsentRanges.add(range);
+            case UnsentRangeDecoder.TEMPLATE_ID -> {
+                UnsentRangeDecoder range = new UnsentRangeDecoder()
+                        .wrapAndApplyHeader(ArchivedHistory.copyMessage(message), 0, new MessageHeaderDecoder());
+                if (range.sessionId() == sessionId) {
+                    unsentRanges.add(range);
+                }
             }
+            case UnclosedEpochDecoder.TEMPLATE_ID -> {
+                UnclosedEpochDecoder epoch = new UnclosedEpochDecoder()
+                        .wrapAndApplyHeader(ArchivedHistory.copyMessage(message), 0, new MessageHeaderDecoder());
+                if (epoch.sessionId() == sessionId
+                        && (!isSealed || unclosedEpochs.awaitsRecords(epoch.sessionEpoch()))) {
+                    unclosedEpochs.addRecord(epoch);
+                }
+            }
+            default -> {}
         }
+    }
+
+    /** The amendments that follow are from the files of later dates. */
+    void markSealed() {
+        isSealed = true;
+    }
+
+    /** Tells whether the file of a later date may amend this trail. */
+    boolean awaitsAmendments() {
+        return unclosedEpochs.awaitsAnyRecord()
+                || (!unsentRanges.isEmpty() && unsentRanges.getLast().lateEpoch() == UnsentNumbers.EPOCH_OF_SEAL);
+    }
+
+    /** Tells whether the broker may not have got a line that {@link #readMessages} has passed on for {@code message}. */
+    boolean isInDoubt(StoredMessage message) {
+        return renumberedIndexes.contains(message.reportIndex())
+                || unsentRanges.stream().anyMatch(range -> coversMessage(range, message, UnsentNumbers.EPOCH_OF_SEAL));
+    }
+
+    Stream<String> describeGaps() {
+        return unclosedEpochs.describeGaps();
     }
 
     /** Passes the amended {@code history} to {@code consumer}. It reads {@code history} twice if a LateRun has reports. */
     void readMessages(Consumer<Consumer<StoredMessage>> history, Consumer<StoredMessage> consumer) {
-        // Gateways return in any order.
-        lateRuns.sort(Comparator.comparingInt(LateRunDecoder::sessionEpoch));
         Pass pass = new Pass(readLateReports(history), consumer);
         history.accept(pass::addMessage);
         pass.finishTrail();
@@ -77,17 +125,20 @@ final class TrailAmender {
     /** {@code lateEpoch} is 0 unless {@code message} is of a LateRun. */
     private boolean isUnsent(StoredMessage message, int lateEpoch) {
         for (UnsentRangeDecoder range : unsentRanges) {
-            if (range.lateEpoch() == lateEpoch
-                    && message.seqNum() >= range.firstSeqNum()
-                    && message.seqNum() < range.endSeqNum()
-                    && (lateEpoch != 0
-                            || (message.runIndex() >= range.firstRunIndex()
-                                    && message.runIndex() < range.endRunIndex()))) {
+            if (coversMessage(range, message, lateEpoch)) {
                 return true;
             }
         }
         // A matcher lists a number as 0 if it is unsent so far.
         return message.seqNum() == 0 && message.runIndex() >= 0;
+    }
+
+    private static boolean coversMessage(UnsentRangeDecoder range, StoredMessage message, int lateEpoch) {
+        return range.lateEpoch() == lateEpoch
+                && message.seqNum() >= range.firstSeqNum()
+                && message.seqNum() < range.endSeqNum()
+                && (lateEpoch > 0
+                        || (message.runIndex() >= range.firstRunIndex() && message.runIndex() < range.endRunIndex()));
     }
 
     private final class Pass {
@@ -98,6 +149,10 @@ final class TrailAmender {
         /** The reports that have had only unsent numbers so far. */
         private final TreeMap<Long, DirectBuffer> unsentReportsByIndex = new TreeMap<>();
 
+        /** The reports that were passed on under a number other than a LateRun's, relative to {@code firstSentIndex}. */
+        private final BitSet sentReports = new BitSet();
+
+        private long firstSentIndex;
         private long lastNumberedIndex;
 
         Pass(Map<Long, DirectBuffer> lateReportsByIndex, Consumer<StoredMessage> consumer) {
@@ -154,9 +209,23 @@ final class TrailAmender {
             });
         }
 
+        private void addSentReport(long reportIndex) {
+            firstSentIndex = firstSentIndex == 0 ? reportIndex : firstSentIndex;
+            long offset = reportIndex - firstSentIndex;
+            // Odd bits are for negative offsets.
+            int bitIndex = Math.toIntExact(offset < 0 ? -2 * offset - 1 : 2 * offset);
+            if (sentReports.get(bitIndex)) {
+                renumberedIndexes.add(reportIndex);
+            }
+            sentReports.set(bitIndex);
+        }
+
         private void passIfSent(StoredMessage message, int lateEpoch) {
             if (!isUnsent(message, lateEpoch)) {
                 unsentReportsByIndex.remove(message.reportIndex());
+                if (lateEpoch == 0 && message.isReport()) {
+                    addSentReport(message.reportIndex());
+                }
                 consumer.accept(message);
             } else if (message.reportIndex() > lastNumberedIndex) {
                 unsentReportsByIndex.put(message.reportIndex(), ArchivedHistory.copyMessage(message.body()));

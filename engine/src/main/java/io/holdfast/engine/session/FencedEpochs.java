@@ -19,7 +19,10 @@ public final class FencedEpochs {
     private static final int NUMBERED_REPORT_INDEX = 3;
     private static final int POSS_RESEND_REPORT_INDEX = 4;
     private static final int END_RUN = 5;
-    private static final int ENTRY_SIZE = 6;
+    private static final int LAST_REPORT_INDEX = 6;
+    private static final int OUTAGE_PHASE = 7;
+    private static final int AWAITS_RECORDS = 8;
+    private static final int ENTRY_SIZE = 9;
 
     /** Of one session. */
     private static final int MAX_ENTRY_COUNT = 256;
@@ -37,14 +40,17 @@ public final class FencedEpochs {
         this.amendments = amendments;
     }
 
-    /** Saves the frontier of the session's current epoch, whose runs end before {@code endRun}. */
-    void addEpoch(int sessionId, SessionTable table, long endRun) {
+    /** Saves the frontier of the session's current epoch, whose runs end before {@code endRun}. {@code awaitsRecords} is that of its UnclosedEpoch. */
+    void addEpoch(int sessionId, SessionTable table, long endRun, boolean awaitsRecords) {
         entries.appendElement(sessionId, table.getEpoch(sessionId));
         entries.appendElement(sessionId, table.getOwnerClientId(sessionId));
         entries.appendElement(sessionId, table.getNextSeqNum(sessionId));
         entries.appendElement(sessionId, table.getNumberedReportIndex(sessionId));
         entries.appendElement(sessionId, table.rows.getValue(sessionId, SessionColumns.POSS_RESEND_REPORT_INDEX));
-        long endIndex = entries.appendElement(sessionId, endRun);
+        entries.appendElement(sessionId, endRun);
+        entries.appendElement(sessionId, streams.getLastReportIndex(sessionId));
+        entries.appendElement(sessionId, table.outagePhases.getPhase(sessionId));
+        long endIndex = entries.appendElement(sessionId, awaitsRecords ? 1 : 0);
         entries.trimList(sessionId, endIndex - MAX_ENTRY_COUNT * ENTRY_SIZE);
     }
 
@@ -68,6 +74,18 @@ public final class FencedEpochs {
         }
     }
 
+    /** Stores what stays in doubt of the epochs of {@code clientId}, which has restarted and has no further record of them. */
+    void finishEpochs(int sessionId, int clientId, boolean isJournalComplete) {
+        for (long index = entries.getStartIndex(sessionId);
+                index < entries.getEndIndex(sessionId);
+                index += ENTRY_SIZE) {
+            if (entries.getElement(sessionId, index + OWNER_CLIENT_ID) == clientId) {
+                Frontier frontier = new Frontier(sessionId, index);
+                frontier.finishEpoch(isJournalComplete ? frontier.computeEndSeqNum() : SessionNumbering.MAX_SEQ_NUM);
+            }
+        }
+    }
+
     /** One entry of a session's list. */
     private final class Frontier {
         private final int sessionId;
@@ -87,6 +105,7 @@ public final class FencedEpochs {
                     || (record.seqNum() != 0 && record.seqNum() != expectedSeqNum)) {
                 return;
             }
+            setField(OUTAGE_PHASE, Math.max(getField(OUTAGE_PHASE), record.outagePhase()));
             if (record.pendingStatus() != NO_PENDING_STATUS) {
                 numberReports(reportIndex - 1, NO_PENDING_STATUS);
             }
@@ -102,7 +121,28 @@ public final class FencedEpochs {
             if (record.closesSession() == Flag.TRUE) {
                 UnsentNumbers.findSummary(record)
                         .ifPresent(summary -> storeUnsentRange(summary.firstUnwrittenSeqNum()));
+                finishEpoch(getField(NEXT_SEQ_NUM));
                 setField(OWNER_CLIENT_ID, SessionListener.NO_CLIENT);
+            }
+        }
+
+        /** Only a report leaves before its record, and none does in an outage. */
+        long computeEndSeqNum() {
+            long reportCount = Math.max(0, getField(LAST_REPORT_INDEX) - getField(NUMBERED_REPORT_INDEX));
+            return getField(NEXT_SEQ_NUM) + (OutagePhases.isOutagePhase(getField(OUTAGE_PHASE)) ? 0 : reportCount);
+        }
+
+        void finishEpoch(long endSeqNum) {
+            if (getField(AWAITS_RECORDS) != 0) {
+                setField(AWAITS_RECORDS, 0);
+                int length = amendments.encodeUnclosedEpoch(
+                        sessionId,
+                        (int) getField(EPOCH),
+                        (int) getField(OWNER_CLIENT_ID),
+                        getField(NEXT_SEQ_NUM),
+                        endSeqNum,
+                        /* awaitsRecords= */ false);
+                amendments.storeAmendment(sessionId, length);
             }
         }
 

@@ -192,7 +192,7 @@ public final class LogonApplier {
         boolean isExact = rules.continuesExactly(clientId, logon);
         boolean skipsLease = rules.skipsLease(clientId, logon);
         numbering.endEpoch(sessionId);
-        numbering.saveFencedFrontier(sessionId);
+        numbering.saveFencedFrontier(sessionId, clientId, isExact);
         if (rules.getStep(logon) == LogonStep.OPEN) {
             table.provisionalLogons.saveRow(sessionId, isReset, rules.mayLackRecords(clientId, sessionId));
             table.brokerClocks.onLogonAccepted(sessionId, logon.sendingTimeNs(), timestampNs);

@@ -22,7 +22,15 @@ final class OutagePhases {
 
     /** Tells whether the session's records end in an outage, and so cover every report that was sent. */
     boolean isInOutage(int sessionId) {
-        return rows.getValue(sessionId, 0) % 2 == 1;
+        return isOutagePhase(getPhase(sessionId));
+    }
+
+    long getPhase(int sessionId) {
+        return rows.getValue(sessionId, 0);
+    }
+
+    static boolean isOutagePhase(long phase) {
+        return phase % 2 == 1;
     }
 
     void markLeaseSkipped(int sessionId) {

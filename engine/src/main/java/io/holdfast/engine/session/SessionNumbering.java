@@ -44,6 +44,7 @@ public final class SessionNumbering {
     private final SequenceRuns runs;
     private final UnsentNumbers unsentNumbers;
     private final FencedEpochs fencedEpochs;
+    private final TrailAmendments amendments;
     private final ReportStore store;
     private final HeldRequestTable heldRequests;
     private final MovingSessions movingSessions;
@@ -58,6 +59,7 @@ public final class SessionNumbering {
             SequenceRuns runs,
             UnsentNumbers unsentNumbers,
             FencedEpochs fencedEpochs,
+            TrailAmendments amendments,
             ReportStore store,
             HeldRequestTable heldRequests,
             MovingSessions movingSessions,
@@ -70,6 +72,7 @@ public final class SessionNumbering {
         this.runs = runs;
         this.unsentNumbers = unsentNumbers;
         this.fencedEpochs = fencedEpochs;
+        this.amendments = amendments;
         this.store = store;
         this.heldRequests = heldRequests;
         this.movingSessions = movingSessions;
@@ -148,8 +151,15 @@ public final class SessionNumbering {
             if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) != CLOSED) {
                 endConnection(sessionId, ORPHANED);
                 if (!isJournalTrusted) {
+                    if (!rows.getFlag(sessionId, IS_UNTRUSTED) && table.version.isAtLeast(ClusterVersion.V4)) {
+                        amendments.storeAmendment(
+                                sessionId, encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, /* awaitsRecords= */ false));
+                    }
                     rows.setFlag(sessionId, IS_UNTRUSTED, true);
                 }
+            }
+            if (!isJournalTrusted) {
+                fencedEpochs.finishEpochs(sessionId, clientId, /* isJournalComplete= */ false);
             }
         }
     }
@@ -157,6 +167,7 @@ public final class SessionNumbering {
     /** Lets the sessions that a restarted client left open continue at any gateway, without repeating a report. */
     public void onJournalReplayed(int clientId, long sequenceLease) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            fencedEpochs.finishEpochs(sessionId, clientId, /* isJournalComplete= */ true);
             if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) == ORPHANED) {
                 rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, true);
                 if (!rows.getFlag(sessionId, IS_UNTRUSTED)) {
@@ -213,7 +224,7 @@ public final class SessionNumbering {
         }
         endEpoch(sessionId);
         if (table.isLoggedOn(sessionId) || nextOutboundSeqNum != 0) {
-            saveFencedFrontier(sessionId);
+            saveFencedFrontier(sessionId, SessionListener.NO_CLIENT, /* isExact= */ false);
         }
         if (table.isLoggedOn(sessionId)) {
             fenceOwner(sessionId);
@@ -263,13 +274,57 @@ public final class SessionNumbering {
         }
     }
 
-    /** Lets the audit trail take the records that the owner of the ending epoch has yet to commit. */
-    void saveFencedFrontier(int sessionId) {
-        if (table.version.isAtLeast(ClusterVersion.V4)
-                && table.mayHaveUncommittedRecords(sessionId)
-                && !rows.getFlag(sessionId, IS_FROZEN)) {
-            fencedEpochs.addEpoch(sessionId, table, runs.getEndRun(sessionId));
+    /**
+     * Lets the audit trail take the records that the owner of the ending epoch has yet to commit, and name what it may lack.
+     *
+     * @param isExact whether the next epoch gives each report without a record the number that it may have had
+     */
+    void saveFencedFrontier(int sessionId, int nextClientId, boolean isExact) {
+        if (!table.version.isAtLeast(ClusterVersion.V4) || rows.getValue(sessionId, CONNECTION) == CLOSED) {
+            return;
         }
+        boolean isUntrusted = rows.getFlag(sessionId, IS_UNTRUSTED);
+        boolean mayHaveRecords = table.mayHaveUncommittedRecords(sessionId);
+        boolean awaitsRecords = !isUntrusted && mayHaveRecords && table.getOwnerClientId(sessionId) != nextClientId;
+        long reportCount = table.countUnnumberedReports(sessionId);
+        if (isUntrusted || awaitsRecords) {
+            amendments.storeAmendment(sessionId, encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, awaitsRecords));
+        } else if (!isExact
+                && reportCount > 0
+                && rows.getValue(sessionId, CONNECTION) == ORPHANED
+                && !table.outagePhases.mayJournalBeIncomplete(sessionId)) {
+            long endSeqNum = table.getNextSeqNum(sessionId) + reportCount;
+            amendments.storeAmendment(sessionId, encodeUnclosedEpoch(sessionId, endSeqNum, /* awaitsRecords= */ false));
+        }
+        if (mayHaveRecords && !rows.getFlag(sessionId, IS_FROZEN)) {
+            fencedEpochs.addEpoch(sessionId, table, runs.getEndRun(sessionId), awaitsRecords);
+        }
+    }
+
+    /** Stores what is undecided about each session's trail, because the day's file cannot change afterwards. */
+    public void onDaySealed() {
+        for (int sessionId = 0;
+                sessionId < directory.getSessionCount() && table.version.isAtLeast(ClusterVersion.V4);
+                sessionId++) {
+            unsentNumbers.onDaySealed(
+                    sessionId,
+                    runs.findFirstUndeliveredSeqNum(sessionId),
+                    runs.getFirstRun(sessionId),
+                    runs.getEndRun(sessionId));
+            if (table.isLoggedOn(sessionId) && !table.isServed(sessionId)) {
+                amendments.storeForArchive(encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, /* awaitsRecords= */ true));
+            }
+        }
+    }
+
+    private int encodeUnclosedEpoch(int sessionId, long endSeqNum, boolean awaitsRecords) {
+        return amendments.encodeUnclosedEpoch(
+                sessionId,
+                table.getEpoch(sessionId),
+                table.getOwnerClientId(sessionId),
+                table.getNextSeqNum(sessionId),
+                endSeqNum,
+                awaitsRecords);
     }
 
     /** The lost entries may have resent any number, and a late record may name a lost report. */

@@ -5,13 +5,15 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LateRunEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.UnclosedEpochEncoder;
 import io.holdfast.protocol.sbe.UnsentRangeEncoder;
 import java.util.function.LongConsumer;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Each session's LateRun and UnsentRange records in the report store. Only the audit trail reads them. */
+/** Each session's LateRun, UnsentRange and UnclosedEpoch records in the report store. Only the audit trail reads them. */
 public final class TrailAmendments {
     /** Exceeds every cursor of {@link SequenceRuns#resolveTrail}, so that one request lists either. */
     public static final long FIRST_CURSOR = 1L << 62;
@@ -57,11 +59,30 @@ public final class TrailAmendments {
                 .lateEpoch(0);
     }
 
-    void storeAmendment(int sessionId, int length) {
+    /** Returns the length for {@link #storeAmendment}. */
+    int encodeUnclosedEpoch(
+            int sessionId, int epoch, int clientId, long firstSeqNum, long endSeqNum, boolean awaitsRecords) {
+        return new UnclosedEpochEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sessionId(sessionId)
+                .sessionEpoch(epoch)
+                .gatewayIndex(clientId)
+                .firstSeqNum(firstSeqNum)
+                .endSeqNum(endSeqNum)
+                .awaitsRecords(Messages.toFlag(awaitsRecords))
+                .limit();
+    }
+
+    /** Stores an amendment that {@link #listLocators} omits, and returns its locator. */
+    long storeForArchive(int length) {
         // A replay by a later release must store the same bytes.
         header.version(ClusterVersion.V4);
+        return store.appendMessage(buffer, 0, length);
+    }
+
+    void storeAmendment(int sessionId, int length) {
         locators.trimList(sessionId, findFirstRetainedIndex(sessionId));
-        locators.appendElement(sessionId, store.appendMessage(buffer, 0, length));
+        locators.appendElement(sessionId, storeForArchive(length));
     }
 
     private long findFirstRetainedIndex(int sessionId) {

@@ -19,6 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * audit trail then omits them. To discard a range is always safe. There is none before cluster version 4.
  */
 public final class UnsentNumbers {
+    /** The lateEpoch of an UnsentRange that a seal has stored. */
+    public static final int EPOCH_OF_SEAL = -1;
+
     private static final int FIRST_SEQ_NUM = 0;
     private static final int END_SEQ_NUM = 1;
     private static final int RANGE_SIZE = 2;
@@ -97,6 +100,22 @@ public final class UnsentNumbers {
                     .limit();
             amendments.storeAmendment(sessionId, length);
         });
+    }
+
+    /** Stores the ranges from {@code minSeqNum} on for the day that is being sealed, and keeps them. */
+    void onDaySealed(int sessionId, long minSeqNum, long firstRun, long endRun) {
+        for (long index = ranges.getStartIndex(sessionId); index < ranges.getEndIndex(sessionId); index += RANGE_SIZE) {
+            long firstSeqNum = Math.max(minSeqNum, ranges.getElement(sessionId, index + FIRST_SEQ_NUM));
+            long endSeqNum = ranges.getElement(sessionId, index + END_SEQ_NUM);
+            if (firstSeqNum < endSeqNum) {
+                amendments.storeForArchive(amendments
+                        .beginUnsentRange(sessionId, firstSeqNum, endSeqNum)
+                        .firstRunIndex((int) firstRun)
+                        .endRunIndex((int) endRun)
+                        .lateEpoch(EPOCH_OF_SEAL)
+                        .limit());
+            }
+        }
     }
 
     void discardRanges(int sessionId) {

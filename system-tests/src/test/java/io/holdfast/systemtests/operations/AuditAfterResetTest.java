@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.Orders;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -100,8 +101,12 @@ class AuditAfterResetTest {
         }
         cluster.waitUntilLoggedOut(session);
 
-        assertThat(readAudits())
-                .allSatisfy(messages -> assertThat(listFillSeqNums(messages)).startsWith("4"));
+        for (CommandRun audit : List.of(runAudit(), runAudit(closeDay()))) {
+            List<String> seqNums = listFillSeqNums(audit.output().lines().toList());
+            assertThat(seqNums).startsWith("4");
+            // The reset has repeated the fill unless its delivery was recorded.
+            audit.assertExitCode(seqNums.size() == 1 ? 0 : 1);
+        }
     }
 
     @Test
@@ -111,13 +116,19 @@ class AuditAfterResetTest {
         }
         receiveFillAfterReset(session);
 
-        for (List<String> messages : readAudits()) {
+        for (CommandRun audit : List.of(runAudit(), runAudit(closeDay()))) {
+            assertThat(audit.assertExitCode(1)).contains("may not have got 34=2 under the first number");
             KnownIssue.expectFailure(
                     "numbers of the fill",
-                    () -> assertThat(listFillSeqNums(messages))
+                    () -> assertThat(listFillSeqNums(audit.output().lines().toList()))
                             .as("numbers of the fill")
                             .containsExactly("2"));
         }
+    }
+
+    @Test
+    void namesSeqNumThatWasUnsentAtTheSeal() {
+        assertThat(runAudit(closeDay()).assertExitCode(1)).contains("may not have got 34=4 under");
     }
 
     private FixClient logOnWithOldNumbers() {
@@ -151,18 +162,30 @@ class AuditAfterResetTest {
 
     /** Returns the messages of the live audit, and those of the archived one. */
     private List<List<String>> readAudits() {
-        runCommand(cluster, "close-day").assertExitCode(0);
-        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
-        archive.waitForFiles(days -> days);
-        String dateOption = "--date=" + archive.listDays().getLast().file().date();
-        return Stream.of(
-                        runCommand(cluster, "audit", session.senderCompId()),
-                        runCommand(cluster, "audit", session.senderCompId(), dateOption))
+        String dateOption = closeDay();
+        return Stream.of(runAudit(), runAudit(dateOption))
                 .map(audit -> audit.assertExitCode(0)
                         .lines()
                         .map(AuditAfterResetTest::removeSendingTime)
                         .toList())
                 .toList();
+    }
+
+    /** Returns the option that selects the archived day. */
+    private String closeDay() {
+        runCommand(cluster, "close-day").assertExitCode(0);
+        return "--date="
+                + new ClusterArchive(cluster.getNodes().getClient())
+                        .waitForFiles(days -> days)
+                        .getLast()
+                        .date();
+    }
+
+    private CommandRun runAudit(String... options) {
+        return runCommand(
+                cluster,
+                Stream.concat(Stream.of("audit", session.senderCompId()), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     /** Also removes CheckSum(10), which covers SendingTime(52). */

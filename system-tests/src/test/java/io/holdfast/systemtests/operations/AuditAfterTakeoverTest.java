@@ -4,18 +4,25 @@ import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.Orders;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import io.holdfast.testsupport.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +43,7 @@ class AuditAfterTakeoverTest {
     @ValueSource(booleans = {false, true})
     void printsResponsesFromJournalOfReturningGateway(boolean isReset) {
         moveToBackupInOutage(isReset);
+        assertThat(runAudit().assertExitCode(1)).contains("that only its journal has");
         cluster.startAllNodes();
 
         assertThat(readAudit()).isEqualTo(receivedMessages);
@@ -47,12 +55,38 @@ class AuditAfterTakeoverTest {
     }
 
     @Test
+    void takesResponsesFromFileOfNextDate(@TempDir Path directory) throws IOException {
+        moveToBackupInOutage(/* isReset= */ false);
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        runCommand(cluster, "close-day").assertExitCode(0);
+        archive.waitForFiles(days -> days);
+        cluster.startAllNodes();
+        runCommand(cluster, "close-day").assertExitCode(0);
+
+        // Only a file's name has its date.
+        for (ArchiveFile file : archive.waitForFiles(days -> days)) {
+            ArchiveFile copy = new ArchiveFile(
+                    file.day(), LocalDate.of(2020, 1, 1 + file.day().dayNumber()), file.size());
+            Files.copy(
+                    cluster.getNodes().getDataDirectory(NodeId.ofMatcher(0)).resolve(file.getPath()),
+                    directory.resolve(copy.getName()));
+        }
+
+        assertThat(readAudit("--date=2020-01-01", "--archive=" + directory)).isEqualTo(receivedMessages);
+    }
+
+    @Test
     void printsResponsesOfGatewayThatLostItsDisk() {
         moveToBackupInOutage(/* isReset= */ false);
         cluster.getNodes().wipeNode(PRIMARY);
         cluster.startAllNodes();
 
-        List<String> messages = readAudit();
+        String output = runAudit().assertExitCode(1);
+        assertThat(output).containsPattern("gateway-0 may have sent messages from 34=\\d+ on without a record");
+        List<String> messages = output.lines()
+                .filter(line -> line.startsWith("8="))
+                .map(AuditAfterResetTest::removeSendingTime)
+                .toList();
         KnownIssue.expectFailure(
                 "audit trail", () -> assertThat(messages).as("audit trail").isEqualTo(receivedMessages));
     }
@@ -106,10 +140,14 @@ class AuditAfterTakeoverTest {
         return message;
     }
 
-    private List<String> readAudit(String... options) {
+    private CommandRun runAudit(String... options) {
         String[] arguments = Stream.concat(Stream.of("audit", session.senderCompId()), Stream.of(options))
                 .toArray(String[]::new);
-        return runCommand(cluster, arguments)
+        return runCommand(cluster, arguments);
+    }
+
+    private List<String> readAudit(String... options) {
+        return runAudit(options)
                 .assertExitCode(0)
                 .lines()
                 .map(AuditAfterResetTest::removeSendingTime)
