@@ -30,7 +30,6 @@ public final class GatewayLiveness {
     private long[] roundTripsNs;
     private long[] statusIntervalsNs;
     private GatewaySet gateways = GatewaySet.EMPTY;
-    private boolean hasHeardGateway;
     private long runningTimeNs;
     private long lastIterationNs;
     private long staleInputEndNs;
@@ -75,13 +74,7 @@ public final class GatewayLiveness {
         return gateways.isRetired(clientId);
     }
 
-    /** Covers the whole life of this process. */
-    public boolean hasHeardGateway() {
-        return hasHeardGateway;
-    }
-
     public void recordMessage(int clientId) {
-        hasHeardGateway = true;
         trackGateway(clientId);
         lastHeardNs[clientId] = runningTimeNs;
         if (runningTimeNs >= staleInputEndNs) {
