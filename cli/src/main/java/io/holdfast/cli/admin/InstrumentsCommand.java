@@ -4,12 +4,15 @@ import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.RowChange;
 import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.platform.FileStatus;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -73,6 +76,8 @@ public final class InstrumentsCommand {
                             .orElseThrow(() -> new CommandException(
                                     CommandException.REFUSED, "there is no instrument '" + symbol + "'"))
                             .withHalted(isHalted));
+            RestrictionsFile.ofSibling(file.path())
+                    .setRestricted(List.of(RowChange.Kind.INSTRUMENT.formatSubject(symbol)), isHalted);
         }
 
         /** {@code change} gets the committed definition of the symbol, if there is one. */

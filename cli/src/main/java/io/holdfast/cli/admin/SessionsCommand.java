@@ -6,6 +6,7 @@ import io.holdfast.cli.Output.Row;
 import io.holdfast.cli.operator.DefinitionChanges;
 import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.cli.operator.Requests;
+import io.holdfast.cli.operator.RowChange;
 import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.cli.operator.RowEditor.Edit;
 import io.holdfast.cli.operator.SessionInfo;
@@ -17,6 +18,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.ClusterGenerator;
+import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
@@ -139,6 +141,8 @@ public final class SessionsCommand {
                         path -> SessionsFile.putColumn(path, changed, "enabled"),
                         _ -> {});
             });
+            RestrictionsFile.ofSibling(file.path())
+                    .setRestricted(List.of(RowChange.Kind.SESSION.formatSubject(senderCompId)), !isEnabled);
         }
     }
 

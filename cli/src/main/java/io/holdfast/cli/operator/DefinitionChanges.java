@@ -7,6 +7,7 @@ import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -101,15 +103,16 @@ public record DefinitionChanges(
     /** Describes each row that may undo a command, because the files are an older copy. */
     public List<String> findReversals() {
         List<String> reversals = new ArrayList<>();
-        // A rekey before cluster version 4 leaves no revision that would show the files to be ahead.
-        boolean mayHaveLostRekey = revision.areFilesAhead()
-                || (revision.getClusterRevision() == 0 && revision.leader().hasSuspensionNote());
+        Set<String> restrictedRows = getRestrictionsFile().readRows();
         for (RowChange row : rows) {
             if (revision.areFilesStale() && !row.isNew()) {
                 reversals.add(
                         row.describeChange() + " may undo a command that did not update these files" + REVERSAL_ADVICE);
-            } else if (row.changesPassword() && !mayHaveLostRekey) {
+            } else if (row.changesPassword() && !revision.mayFilesBeAhead()) {
                 reversals.add(row.describeChange() + " may undo a 'sessions rekey'" + REVERSAL_ADVICE);
+            } else if (row.liftsRestriction() && restrictedRows.contains(row.getSubject())) {
+                reversals.add(row.describeChange() + " would undo an 'instruments halt' or a 'sessions disable'"
+                        + REVERSAL_ADVICE);
             }
         }
         return reversals;
@@ -117,6 +120,21 @@ public record DefinitionChanges(
 
     /** Commits every change or none. */
     public void applyChanges(OperatorClient client) {
+        commitChanges(client);
+        getRestrictionsFile()
+                .setRestricted(
+                        rows.stream()
+                                .filter(RowChange::liftsRestriction)
+                                .map(RowChange::getSubject)
+                                .toList(),
+                        false);
+    }
+
+    private RestrictionsFile getRestrictionsFile() {
+        return RestrictionsFile.ofSibling(revision.filePath());
+    }
+
+    private void commitChanges(OperatorClient client) {
         // Files that are ahead commit even no row, so that every older copy is behind afterwards.
         if (rows.isEmpty() && !revision.areFilesAhead()) {
             revision.saveFileRevision(revision.getClusterRevision());

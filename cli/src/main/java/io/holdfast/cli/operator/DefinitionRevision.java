@@ -23,14 +23,22 @@ public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevi
         return leader.definitionRevision();
     }
 
-    /** The clock puts it above the revisions that a loss of data has undone, which a copy of the files may have. */
+    /**
+     * The clock puts it above the revisions that a loss of data has undone, which a copy of the files may have. The step of 2 passes
+     * a copy that {@link #saveAfterRowEdit} has left ahead.
+     */
     long getNextRevision() {
-        return Math.max(readTimeMs, Math.max(fileRevision, getClusterRevision()) + 1);
+        return Math.max(readTimeMs, Math.max(fileRevision, getClusterRevision()) + 2);
     }
 
     /** Tells whether the files include changes that the cluster has lost. */
     boolean areFilesAhead() {
         return fileRevision > getClusterRevision();
+    }
+
+    /** A command before cluster version 4 leaves no revision that would show the files to be ahead. */
+    boolean mayFilesBeAhead() {
+        return areFilesAhead() || (getClusterRevision() == 0 && leader.hasSuspensionNote());
     }
 
     DefinitionRevision withLeader(NodeStatus newLeader) {
@@ -40,6 +48,13 @@ public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevi
     /** Tells whether a command has changed the cluster and not these files. */
     boolean areFilesStale() {
         return fileRevision < getClusterRevision();
+    }
+
+    /** The commit of one row restores no lost change of another, so files that were ahead stay ahead. */
+    void saveAfterRowEdit() {
+        if (!areFilesStale()) {
+            saveFileRevision(getNextRevision() + (mayFilesBeAhead() ? 1 : 0));
+        }
     }
 
     /** Records that the files include every change through {@code revision}. Earlier cluster versions count none. */

@@ -41,7 +41,12 @@ public record RowChange(
         SESSION,
         INSTRUMENT,
         FIRM,
-        CALENDAR
+        CALENDAR;
+
+        /** Returns a text such as {@code instrument ABC}. */
+        public String formatSubject(String rowName) {
+            return this == CALENDAR ? rowName : name().toLowerCase(Locale.ROOT) + " " + rowName;
+        }
     }
 
     static RowChange ofSession(@Nullable SessionDefinition committed, SessionDefinition session) {
@@ -94,7 +99,17 @@ public record RowChange(
     }
 
     boolean changesPassword() {
-        return !isNew() && !Objects.equals(fileColumns.get(SECRET_COLUMN), committedColumns.get(SECRET_COLUMN));
+        return changesColumn(SECRET_COLUMN);
+    }
+
+    /** Tells whether the row resumes a halted instrument or enables a disabled session. */
+    boolean liftsRestriction() {
+        return (changesColumn("halted") && "true".equals(committedColumns.get("halted")))
+                || (changesColumn("enabled") && "false".equals(committedColumns.get("enabled")));
+    }
+
+    private boolean changesColumn(String column) {
+        return !isNew() && !Objects.equals(fileColumns.get(column), committedColumns.get(column));
     }
 
     /** Returns a line such as {@code instrument ABC: halted false -> true}. */
@@ -104,7 +119,7 @@ public record RowChange(
         }
         return Stream.concat(committedColumns.keySet().stream(), fileColumns.keySet().stream())
                 .distinct()
-                .filter(column -> !Objects.equals(fileColumns.get(column), committedColumns.get(column)))
+                .filter(this::changesColumn)
                 .sorted()
                 .map(this::describeColumn)
                 .collect(Collectors.joining(", ", getSubject() + ": ", ""));
@@ -130,8 +145,8 @@ public record RowChange(
         return getSubject() + ": " + cause;
     }
 
-    private String getSubject() {
-        return kind == Kind.CALENDAR ? name : kind.name().toLowerCase(Locale.ROOT) + " " + name;
+    String getSubject() {
+        return kind.formatSubject(name);
     }
 
     private String describeColumn(String column) {

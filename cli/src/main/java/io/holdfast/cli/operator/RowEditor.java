@@ -30,9 +30,7 @@ public final class RowEditor {
             outcome = client.commitRequest(Requests.createOperatorCommand(edit.command(), revision));
             if (outcome == CommandOutcome.OK) {
                 edit.afterCommit().run();
-                if (!revision.areFilesStale()) {
-                    revision.saveFileRevision(revision.getNextRevision());
-                }
+                revision.saveAfterRowEdit();
             }
         }
         OperatorClient.checkOutcome(outcome, description);

@@ -136,6 +136,28 @@ class ConcurrentCommandsTest {
                 .isTrue();
     }
 
+    @Test
+    void staleEditorBufferUndoesNoHaltOrDisable() throws IOException {
+        String instruments = Files.readString(master.instrumentsPath());
+        String sessions = Files.readString(master.sessionsPath());
+        runCommand(master, "instruments halt SYM0001").assertExitCode(0);
+        runCommand(master, "sessions disable " + SESSION).assertExitCode(0);
+        String haltedInstruments = Files.readString(master.instrumentsPath());
+        Files.writeString(master.instrumentsPath(), instruments);
+        Files.writeString(master.sessionsPath(), sessions);
+
+        assertThat(runCommand(master, "apply-config").assertExitCode(REFUSED))
+                .contains("instrument SYM0001: halted", "session " + SESSION + ": enabled");
+        assertThat(listHaltedSymbols()).containsExactly("SYM0001");
+
+        // A halt that a file has set can be lifted by a file.
+        runCommand(master, "apply-config --overwrite").assertExitCode(0);
+        for (String text : List.of(haltedInstruments, instruments)) {
+            Files.writeString(master.instrumentsPath(), text);
+            assertThat(runCommand(master, "apply-config").assertExitCode(0)).contains("instrument SYM0001: halted");
+        }
+    }
+
     /** After a restore, a copy can have a revision that the cluster has lost. */
     @Test
     void copyWithLostRevisionUndoesNoLaterCommand() throws IOException {

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands of a forced recovery, on old data of a single matcher. */
 class RestoredCopyTest {
@@ -38,6 +40,28 @@ class RestoredCopyTest {
         runCommand(cluster, "sessions", "rekey", "F001S01").assertExitCode(0);
         // Cluster version 3 writes no such file.
         Files.delete(cluster.getDirectory().resolve(RevisionFile.FILE_NAME));
+        restoreBackup(backup);
+
+        assertThat(runCommand(cluster, "apply-config").assertExitCode(0)).contains("F001S01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesLostRekeyAfterHalts(boolean hasRevisionFile, @TempDir Path backup) throws IOException {
+        runCommand(cluster, "backup", "--to=" + backup).assertExitCode(0);
+        runCommand(cluster, "sessions", "rekey", "F001S01").assertExitCode(0);
+        if (!hasRevisionFile) {
+            Files.delete(cluster.getDirectory().resolve(RevisionFile.FILE_NAME));
+        }
+        restoreBackup(backup);
+        runCommand(cluster, "instruments", "halt", "SYM0000").assertExitCode(0);
+        runCommand(cluster, "instruments", "halt", "SYM0001").assertExitCode(0);
+
+        assertThat(runCommand(cluster, "apply-config").assertExitCode(0))
+                .contains("F001S01: password_hash changed", "0 of instruments");
+    }
+
+    private void restoreBackup(Path backup) {
         nodes.killAll();
         nodes.wipeNode(MATCHER);
         runCommand(
@@ -48,8 +72,6 @@ class RestoredCopyTest {
                         "--data-dir=" + nodes.getDataDirectory(MATCHER))
                 .assertExitCode(0);
         forceRecovery(NodeState.RECOVERING);
-
-        assertThat(runCommand(cluster, "apply-config").assertExitCode(0)).contains("F001S01");
     }
 
     private String forceRecovery(NodeState expectedState) {
