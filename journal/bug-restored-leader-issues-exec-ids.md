@@ -16,3 +16,5 @@ first fix found that the Ticks of the calendar, any operator command, and the su
 `reportsNoCancelBeforeAGatewayHasStartedAlthoughAnEarlierLossSuspendsTrading`.
 
 **Cost.** After a start of the matchers alone, a scheduled close, its expiries and the day's archive, wait for the first gateway or such a command.
+So do the cancel reports of `firms block`. The block itself is committed at once, and no broker is connected meanwhile. Letting it cause
+reports would issue ExecIDs again if an operator blocks a firm before `force-recovery`.

@@ -4,12 +4,17 @@ import static io.holdfast.cli.CommandException.INVALID_INPUT;
 import static io.holdfast.cli.CommandException.UNAVAILABLE;
 import static io.holdfast.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.matcher.DataDirectories;
+import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,16 +97,67 @@ class StoppedClusterTest {
     }
 
     @Test
+    void matcherRefusesDirectoryOfInterruptedRestore() {
+        NodeId matcher = NodeId.ofMatcher(0);
+        try (LocalCluster cluster = new LocalCluster(directory)) {
+            try (FileDisk disk = new FileDisk(cluster.getDataDirectory(matcher))) {
+                Runnable failingCopy = () -> {
+                    throw new IllegalStateException("the copy failed");
+                };
+                assertThatThrownBy(() -> DataDirectories.restoreDirectory(
+                                cluster.getConfig(), matcher, disk, 1, new Snapshot(1, 1, 1, List.of()), failingCopy))
+                        .hasMessage("the copy failed");
+            }
+            try {
+                cluster.startNode(matcher);
+                Polling.waitUntil(
+                        () -> contentOf(cluster.getLogFile(matcher).toFile()).contains("did not finish")
+                                || cluster.getClient().queryNode(matcher).state() != null,
+                        Duration.ofMinutes(2));
+
+                assertThat(cluster.getLogFile(matcher)).content().contains("'holdfast restore' did not finish");
+            } finally {
+                cluster.killAll();
+            }
+        }
+    }
+
+    @Test
     void formatsAfterNodesWereStartedWithoutData() {
         try (LocalCluster cluster = new LocalCluster(directory)) {
             try {
                 for (NodeId node : List.of(NodeId.ofMatcher(0), NodeId.ofGateway(0))) {
                     runCommand("local", "start", "--dir", directory, node).assertSuccess();
-                    assertThat(Polling.waitUntil(
-                                    () -> cluster.getClient().queryNode(node).state() != null, Duration.ofMinutes(2)))
-                            .isTrue();
+                    waitUntilReachable(cluster, node);
                 }
                 runCommand("local", "up", "--dir", directory).assertSuccess();
+            } finally {
+                cluster.killAll();
+            }
+        }
+    }
+
+    @Test
+    void firstLocalUpRestartsNoNodeOfFormattedCluster() {
+        NodeId gateway = NodeId.ofGateway(0);
+        try (LocalCluster cluster = new LocalCluster(directory)) {
+            try {
+                cluster.startNode(gateway);
+                waitUntilReachable(cluster, gateway);
+                ProcessHandle process = cluster.findProcess(gateway).orElseThrow();
+                runCommand(
+                                "format",
+                                "--config",
+                                config,
+                                "--node",
+                                "matcher-0",
+                                "--data-dir",
+                                directory.resolve("matcher-0"))
+                        .assertSuccess();
+
+                cluster.startNodes(List.of(gateway));
+
+                assertThat(cluster.findProcess(gateway)).contains(process);
             } finally {
                 cluster.killAll();
             }
@@ -143,5 +199,10 @@ class StoppedClusterTest {
         } finally {
             otherProcess.destroyForcibly();
         }
+    }
+
+    private static void waitUntilReachable(LocalCluster cluster, NodeId node) {
+        assertThat(Polling.waitUntil(() -> cluster.getClient().queryNode(node).state() != null, Duration.ofMinutes(2)))
+                .isTrue();
     }
 }

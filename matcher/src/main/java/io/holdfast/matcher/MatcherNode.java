@@ -75,6 +75,7 @@ public final class MatcherNode implements Agent {
 
         NodeId nodeId = NodeId.ofMatcher(index);
         Disk disk = environment.getDisk();
+        DataDirectories.requireNoPartialRestore(disk);
         DataDirectory directory = config.getDataDirectory(disk, nodeId);
         DataDirectory.Origin origin = directory.open(() -> LogDirectory.migrateFormatted(disk));
         binding = new ClusterBinding(ioLoop, directory, nodeId);

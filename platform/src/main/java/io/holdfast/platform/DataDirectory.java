@@ -2,9 +2,13 @@ package io.holdfast.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,9 +101,24 @@ public final class DataDirectory {
         writeIdentity();
     }
 
-    /** Tells whether the directory was formatted, or its node has joined a cluster as a replacement. */
-    public boolean isBoundToCluster() {
-        return hasIdentity() && !isUnboundReplacement(readIdentity());
+    /**
+     * Tells whether {@code directory} may have been formatted, or its node may have joined a cluster as a replacement. It takes no
+     * lock, so the node may be running.
+     */
+    public static boolean isBoundToCluster(Path directory) {
+        return Stream.of(IDENTITY_FILE, IDENTITY_COPY_FILE)
+                .map(directory::resolve)
+                .filter(FileStatus::isPresent)
+                .anyMatch(file -> !isUnboundReplacement(file));
+    }
+
+    private static boolean isUnboundReplacement(Path identityFile) {
+        try {
+            Identity identity = Identity.parseText(new String(Files.readAllBytes(identityFile), UTF_8));
+            return identity != null && isUnboundReplacement(identity);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + identityFile + ": " + e, e);
+        }
     }
 
     private static boolean isUnboundReplacement(Identity identity) {

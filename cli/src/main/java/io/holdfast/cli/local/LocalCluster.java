@@ -13,7 +13,6 @@ import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.TextFiles;
 import io.holdfast.platform.DataDirectory;
-import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
@@ -227,14 +226,15 @@ public final class LocalCluster implements AutoCloseable {
         }
         List<NodeId> nodes = getConfig().listNodes();
         Path unformattedMarker = directory.resolve(UNFORMATTED_MARKER_FILE);
-        if (FileStatus.isPresent(unformattedMarker)) {
+        if (FileStatus.isPresent(unformattedMarker) && !hasBoundNode()) {
             stopAll();
-            if (nodes.stream().noneMatch(this::isBoundToCluster)) {
+            // A node may have joined a cluster before it stopped.
+            if (!hasBoundNode()) {
                 // These replacements started without data, and have found no cluster to get any from.
                 nodes.forEach(this::wipeNode);
             }
-            IoUtil.deleteIfExists(unformattedMarker.toFile());
         }
+        IoUtil.deleteIfExists(unformattedMarker.toFile());
         if (nodes.stream()
                 .noneMatch(node -> FileStatus.isPresent(getDataDirectory(node).resolve(DataDirectory.IDENTITY_FILE)))) {
             nodes.forEach(node -> NodeCommands.formatDirectory(getConfig(), node, getDataDirectory(node)));
@@ -243,13 +243,8 @@ public final class LocalCluster implements AutoCloseable {
                 marker, "While this file exists, 'holdfast local up' formats nothing.\n", TextFiles.Access.EVERYONE);
     }
 
-    private boolean isBoundToCluster(NodeId node) {
-        if (!FileStatus.isPresent(getDataDirectory(node))) {
-            return false;
-        }
-        try (FileDisk disk = new FileDisk(getDataDirectory(node))) {
-            return getConfig().getDataDirectory(disk, node).isBoundToCluster();
-        }
+    private boolean hasBoundNode() {
+        return getConfig().listNodes().stream().map(this::getDataDirectory).anyMatch(DataDirectory::isBoundToCluster);
     }
 
     /** Throws if a gateway, or so many matchers that no majority is left, have exited. */
