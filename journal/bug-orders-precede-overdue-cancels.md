@@ -18,7 +18,10 @@ That wait first ended after 1 s, so later cancels still raced with new orders. I
   outlasts a leader change.
 - A disconnected session whose requests are still settling counts too. A model that checked the brokers' record also found that case.
 
-**Tests.** `OverdueCancelScenarioTest`.
+**Still open.** A cancel behind a backlog that no longer shrinks loses against later orders at other gateways. Such a backlog need never
+end, so waiting for it would let one broker stop the venue.
+
+**Tests.** `OverdueCancelScenarioTest`. Its `appliesACancelBehindAGrowingBacklogFirst` is expected to fail.
 
 **Cost.** After an outage, all orders and Logons resume only once the slowest gateway has drained its backlog. A field in `GatewayStatus`. From
 cluster version 4.

@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,13 +141,30 @@ class OverdueCancelScenarioTest {
 
     @Test
     void resumesTradingAlthoughAGatewayCannotCatchUp() {
-        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
-        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(2_000_000);
-        sendFutileCancels(2000);
+        startOutageWithSlowBacklog();
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
         stepAction = _ -> sendFutileCancels(40);
 
         assertNoSellTrades();
+    }
+
+    @Test
+    void appliesACancelBehindAGrowingBacklogFirst() {
+        startOutageWithSlowBacklog();
+        stepAction = index -> {
+            sendFutileCancels(40);
+            if (index == REPAIR_INDEX + 10) {
+                venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+            }
+        };
+
+        KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
+    }
+
+    private void startOutageWithSlowBacklog() {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
+        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(2_000_000);
+        sendFutileCancels(2000);
     }
 
     private void sendFutileCancels(int cancelCount) {
