@@ -209,3 +209,25 @@ time of its reports.
   waits come when an order crosses 100,000 cancelled price levels.
 - The busy session's own p99 was 145 and its worst wait 220. The cause is not known.
 - On a host with 8% of steal time, the leader's snapshot forced a handover during `order-flood`, and the p99 rose from 14 to 90.
+
+## The first fixes of cluster version 4
+
+This table compares 0.2.0 (0fc5799f) with ffd6a95, which has most of the
+fixes of 0.3.0. Each ran three times, alternately:
+
+```sh
+holdfast bench steady failover outage --share-cluster --duration 10 --warm-up 6 --faults 2 --fault-kinds kill,pause \
+    --idle-restart --outage-time 4
+```
+
+The first run of each is invalid, because the host was short of CPU.
+
+| measure | 0.2.0, run 2 | 0.2.0, run 3 | ffd6a95, run 2 | ffd6a95, run 3 |
+| --- | --- | --- | --- | --- |
+| Steady p50 | 2.2 | 4.1 | 1.7 | 2.2 |
+| Steady p99 | 10.9 | 27.2 | 3.4 | 8.7 |
+| One leader kill | 24 | 41 | 50 | 74 |
+| One leader pause | 25 | 16 | 14 | 19 |
+| CPU seconds of the whole run | 2,166 | 2,159 | 2,178 | 2,229 |
+
+Two faults of a kind cannot tell a cost from noise. The outage has no figure: in each of these runs, 65 to 93 first responses took over 2 s.
