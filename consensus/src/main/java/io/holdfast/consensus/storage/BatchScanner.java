@@ -48,7 +48,14 @@ final class BatchScanner {
      * @throws UnsupportedVersionException if the batch has an unknown format version
      */
     boolean loadBatch(long position, long limit) {
-        if (!loadHeader(position, limit) || !loadWindow(position, getPaddedLength(), limit)) {
+        if (!loadHeader(position, limit)) {
+            return false;
+        }
+        int paddedLength = getPaddedLength();
+        // Moving the window reads the descriptor again, and its segment may have been recycled or damaged since.
+        if (!loadWindow(position, paddedLength, limit)
+                || !loadHeader(position, limit)
+                || getPaddedLength() != paddedLength) {
             return false;
         }
         int entriesEnd = getEntriesOffset() + getEntriesLength();

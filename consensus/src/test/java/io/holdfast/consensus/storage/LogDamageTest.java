@@ -3,7 +3,9 @@ package io.holdfast.consensus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.holdfast.consensus.sbe.BatchDescriptorDecoder;
 import io.holdfast.platform.DataDirectoryException;
+import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.UnsupportedVersionException;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
@@ -60,6 +62,29 @@ class LogDamageTest extends LogStoreFixture {
                     supplyLastMissingEntry();
                 }
                 assertLogIsWhole();
+            }
+        }
+    }
+
+    @Test
+    void rejectsBatchWhoseDescriptorChangesBetweenTwoReads() {
+        StoredBatch batch = batches.stream()
+                .filter(candidate -> candidate.length() > DiskFile.BLOCK_SIZE)
+                .findFirst()
+                .orElseThrow();
+        long limit = batch.position() + batch.length();
+        long logId = new CheckpointFile(disk).read().checkpoint().logId();
+        for (int offset = 0; offset < BatchDescriptorDecoder.ENCODED_LENGTH; offset++) {
+            disk.restoreImage(image);
+            try (SegmentFiles files = new SegmentFiles(disk, LIMITS)) {
+                BatchScanner scanner = new BatchScanner(files, LIMITS, logId, /* readAheadBytes= */ 0);
+                assertThat(scanner.loadHeader(batch.position(), limit)).isTrue();
+
+                disk.flipBit(batch.getPath(), batch.getFileOffset() + offset, Byte.SIZE - 1);
+
+                assertThat(scanner.loadBatch(batch.position(), limit))
+                        .as("batch with a flipped bit at offset %d is intact", offset)
+                        .isFalse();
             }
         }
     }
