@@ -313,3 +313,18 @@ The product changed between these runs, so no commit has passed 20,000 new seeds
 | 21100967, 26000086 | Checker, fixed | It expected a cancel after a disconnect that the gateway had not seen before a move, and after an abandoned Logon. |
 | 4600903, 5000498, 28000038, 28000107 | Checker, fixed | An outage outlasted the faults that the checker knew, or delayed a copy or a move's Logout. |
 | 16000095, 3003000126 | Checker, fixed | It lacked two new behaviours: a late copy that its gateway's journal lacks is applied, and a waiting mass status request is refused. |
+
+## The failing seeds of c8186298
+
+Of 20,000 seeds from 30,000,000, one failed. Of 8,000 from 3,030,000,000, eight did. Only the first row's cause was confirmed by a
+fix; the others are read from the traces. No checker was changed for them.
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 3030000659 | Product, fixed | [The log reader trusted a second read](bug-log-reader-trusts-second-read.md). |
+| 30000800, 3030001119 | Product, known issue | Cancels that name pending or refused requests [got no notice](bug-066-notice-of-another-order.md), as during the load of a session's orders. Their Logons were 0.4 s before an outage, or on a starved link. |
+| 3030004820 | Product, open | The only matcher restarted with its clock 42 s behind. Notices then had 39=6 and 151=0 for cancelled orders, as for unknown ones. The gateway takes an order whose last TransactTime precedes the day's start for one of an earlier day. The outcomes were right. |
+| 3030005057 | Product, open | A leader with 9% of a CPU kept its office for 3.9 s, until its disk failed too. Requests got notices although a majority was healthy. |
+| 3030001477 | Probably the checker | A gateway resent an uncommitted reject during an outage, and then lost its journal. The checker takes any resent reject for committed, and so forbids the gap fill. |
+| 3030001282 | Probably the checker | A lease of 256 was exhausted at the end of an outage, and `LeaseUsage` did not predict it. |
+| 3030003303, 3030006298 | Undecided | The audit's burst of status requests exhausted a lease of 256 with a healthy majority. In the second seed, requests were refused after the burst had lasted 1.1 s. |

@@ -100,3 +100,55 @@ The first four exceptions are no wider than at 58902170. Those that it did not a
 | A TestRequest precedes the Logout of a scheduled reset; a broker of `TradingDayTest` waits before its own | Accepted: one more message is asserted, and "across a sequence reset can a report repeat". A scenario asserts the repeat without that wait. |
 | Serial `RecordsTest`; the set-up of `CopyHolderScenarioTest` and `JoinedDayCheckTest` | Accepted: no assertion or limit changed. |
 | An expected failure in `ElectionTest`, after its fix was undone | Accepted: the assertion is the same, and it is a known issue. |
+
+## Changes after dc781cc6
+
+A fifth model, which wrote none of these changes, read each diff of a test or checker up to 2411572b that removes a line,
+and that of `DamageScenarioTest`. It ran only [new seeds](simulation.md#the-failing-seeds-of-c8186298).
+
+| change | verdict |
+| --- | --- |
+| `hasRoomForTheCancelsOfARestrictedFirm` (8c7e4602) | Not accepted. It required every cancel to apply. It then accepted 380=0 for any number of them, and emptied the book with a mass cancel. Fields that do not fit may be refused only "with a text that names the limit", and in an outage "a cancel is never given up on". |
+| `LogonBacklogNoticeScenarioTest`, and the cancel during a load in `ReusedClOrdIdNoticeScenarioTest` (ab90b299) | Not as strict. Both required a notice and now pass without one, although "every request still gets a response within 2 s". The change trades a possibly wrong notice for a late response, which is a known issue. Two new seeds fail on it. |
+| `describesTheFirstUseOfAnEvictedClOrdIdAfterItsDuplicate` keeps one matcher reachable | Accepted for that case. The old case of a cut-off gateway has a new test, which forbids a wrong notice but requires none. |
+| The warm-up waits 60 ms before its leader changes (cf5bb8aa) | Accepted as a change of the warm-up: the limits of `VenueWarmUpTest` are the same. It avoids the cause and does not fix it. For up to 50 ms, a matcher that has just started treats a leader change as the end of an outage. |
+| `DamageScenarioTest` ignores segments before the log's start (6061635f) | Accepted: a snapshot has replaced them. The first live segment must exist, and the test still ends with `assertNothingLost`. |
+| The matcher's `StorageBudgetTest` runs the current version (209b8deb) | Accepted: the same assertions, now on the version that runs. |
+| The stock engines' daily reset is 12 hours away (bcad99b4) | Accepted: a setting of the client, whose own reset at midnight no test was about. |
+| `OverdueCancelScenarioTest` sends sells for up to 30 s, not 3 s | Accepted for the long backlogs, whose expected failure became a check. Looser for the earlier cases, which no longer require that trading resumes within 2.5 s. |
+| The narrowed checkers (137d8af0, 87714896) | Accepted: stricter. `mayLackLeader` now also counts slowdowns and faults between matchers, but only if they leave no healthy majority. |
+| Expected failures that became checks in `ElectionTest`, `LogTimeTest`, `ReportRepairTest`, `HeldCopyScenarioTest` and for a lost order's copy | Accepted: the same assertion or a stricter one. |
+| `ReportRetentionTest` compares with `closePosition` | Accepted: the same boundary. A new test asserts the longer range. |
+| `OrderTrackerTest`, `BrokerSocketTest`, `JoinedDayCheckTest`, `ClusterFileTest`, `CurrentMatchersTest`, `StoppedClusterTest`, `RestoredCopyTest`, and the simulation's memory limits | Accepted: no assertion, seed or workload changed. |
+| `AuditAfterResetTest` and `AuditAfterTakeoverTest` expect exit code 1 (9e25a3f1) | Accepted: the rows are compared as before, and the expected failures stay. One case derives the exit code from the rows. Two now run the live audit before the close, not after it. |
+| `TrailAmendmentTest` filters `UnclosedEpoch`; the entry of `FencedEpochs` grows | Accepted: the earlier records are compared as before, and 0fc5799f lacks that region. No unit test forbids the record after a clean Logout. |
+
+### Proofs
+
+| proof | verdict |
+| --- | --- |
+| Bugs [19](bug-019-reset-drops-unwritten-notices.md) and [21](bug-021-history-lost-with-disks.md) | They are fixed, and claim no impossibility. |
+| [A held cancel without a copy](bug-020-held-cancel-without-a-copy.md) | Accepted. Tag 789 does not tell the runs apart either, since a Heartbeat could have taken the notice's number. |
+| [A just-formatted disk](bug-022-one-old-disk.md) | Accepted: it now states its premise, which the fix removes. |
+| [A joined archive file](bug-078-first-export-after-upgrade.md) | Accepted for a reader that has only the file and the current state. |
+| [A number that may not have gone out](bug-087-archived-audit-number.md), and [a lost gateway's responses](bug-audit-omits-responses-after-takeover.md) | As in the previous review: right for a crash at the write, a sealed file and an isolated gateway. The fixes for their tests' own cases are unbuilt, as the entries say. |
+| [No new Heartbeat while every disk stalls](bug-031-slow-disks-stop-heartbeats.md) | Accepted as proof that either the Heartbeat or the report must wait. Choosing the Heartbeat is a trade-off against latency. |
+| [A restore that keeps the creation time](bug-068-restored-gateway-image.md) | Accepted for a block device. Not for a restore into the existing file, which alters its change time, so not "every bit" is equal. |
+| [Takeovers exhaust MsgSeqNum](bug-109-takeover-skips-lease.md) | Accepted for some count. That it is as low as 429 follows from a setting. |
+| [A gateway dies just before a drain's Logout](bug-drain-logout-precedes-its-timeout.md) | Accepted. |
+| [The other connection must close](bug-logon-interrupted-after-acceptance.md) | Accepted: the new argument no longer assumes that no lease is skipped. |
+| [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password, and for a Logon that its gateway could not journal. It does not cover a later restart. |
+
+### The 12 changes and 19 exceptions
+
+The same model compared [their list](strict-checks.md) with the interface. It also searched the code for changes 2, 3, 5 to 8, 10 and 12,
+and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says. These are neither undone nor allowed by the interface:
+
+| item | what remains |
+| --- | --- |
+| Change 1 | The list has no rerun at 25,000 requests/s, and this review made none. |
+| Change 3 | The schedule skips the gateway images that are a known issue. |
+| Change 12, exception 17 | 360 of 28,000 new seeds needed `confirm-disks`. |
+| Exception 7 | A real run calls every gateway that a session left unreachable. |
+| Exception 11 | Narrowed only in seeds. In a real run, every session that delays itself has no time limit. |
+| Exception 12 | No time limit while the session's own gateway is paused or on a slow disk. The README states that, and the interface does not. |
