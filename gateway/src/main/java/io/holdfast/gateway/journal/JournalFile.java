@@ -136,6 +136,7 @@ final class JournalFile {
         if (current != null) {
             current.close();
         }
+        header.clear().putLong(CREATION_TIME_OFFSET, 0);
         disk.renameFile(PATH, DAMAGED_PATH);
     }
 

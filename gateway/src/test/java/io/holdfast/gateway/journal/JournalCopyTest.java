@@ -41,15 +41,33 @@ class JournalCopyTest {
     }
 
     @Test
-    void reportsNoMarkForACopy() throws IOException {
+    void keepsTheMarkOfTheFileThatReplacesADamagedOne() throws IOException {
+        JournalFile file = new JournalFile(disk);
+        file.writeHeader(MARK, JournalFile.FIRST_CHUNK_OFFSET);
         long creationTimeNs = disk.getCreationTimeNs(JournalFile.PATH);
+
+        file.setFileAside();
+        Files.setLastModifiedTime(Files.createFile(journalPath), FileTime.fromMillis(1000));
+        copyUntilCreationTimeDiffers(creationTimeNs);
+        file.writeHeader(MARK + 1, JournalFile.FIRST_CHUNK_OFFSET);
+        Files.setLastModifiedTime(journalPath, FileTime.fromMillis(2000));
+
+        assertThat(JournalRecovery.recoverContent(disk).mark()).isEqualTo(MARK + 1);
+    }
+
+    @Test
+    void reportsNoMarkForACopy() throws IOException {
+        copyUntilCreationTimeDiffers(disk.getCreationTimeNs(JournalFile.PATH));
+
+        assertThat(JournalRecovery.recoverContent(disk).mark()).isZero();
+    }
+
+    private void copyUntilCreationTimeDiffers(long creationTimeNs) throws IOException {
         assumeTrue(creationTimeNs != 0, "the file system has no creation times");
         // Two files that are created within one tick of the kernel's clock have the same creation time.
         while (disk.getCreationTimeNs(JournalFile.PATH) == creationTimeNs) {
             Path copyPath = Files.copy(journalPath, directory.resolve("copy"), COPY_ATTRIBUTES);
             Files.move(copyPath, journalPath, REPLACE_EXISTING);
         }
-
-        assertThat(JournalRecovery.recoverContent(disk).mark()).isZero();
     }
 }
