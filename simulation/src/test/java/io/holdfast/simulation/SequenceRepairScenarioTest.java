@@ -149,6 +149,61 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void numbersTheFillsAfterAScheduledResetAboveTheLogoutsOfABrokerThatResetEarly() {
+        SessionVenue venue = refuseThreeLogonsAfterAFill();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(4);
+        assertThat(getSeqNum(venue.waitForMessage("150=F"))).isGreaterThan(4);
+        // An engine that has not counted the Logouts asks for their numbers.
+        venue.broker.sendMessage("2", "7=1|16=3");
+        assertThat(venue.waitForMessage("35=4")).contains("|34=1|", "|123=Y|", "|36=4|");
+    }
+
+    @Test
+    void countsNoLogoutFromBeforeTheBrokersScheduledReset() {
+        SessionVenue venue = refuseThreeLogonsAfterAFill();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isOne();
+    }
+
+    @Test
+    void countsNoLogoutFromBeforeTheLastAcceptedLogon() {
+        SessionVenue venue = refuseThreeLogonsAfterAFill();
+        venue.broker.tryLogOn(PRIMARY, 6, "141=N");
+        venue.waitForMessage("35=A");
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
+
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isOne();
+    }
+
+    @Test
+    void numbersTheReplyAboveTheLogoutOfTheBackupAfterALateRecordOfAPausedGateway() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.primary.pause();
+        venue.broker.sendMessage("1", "112=UNREAD");
+        venue.runForMs(1000);
+        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+        venue.endFaults();
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
+
+        int replySeqNum = getSeqNum(venue.waitForMessage("35=A"));
+        KnownIssue.expectFailure(
+                "to be greater than", () -> assertThat(replySeqNum).isGreaterThan(logoutSeqNum));
+    }
+
+    @Test
     void answersATooLowLogonWhileTheSessionsGatewayIsDown() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.powerOff();
@@ -277,6 +332,23 @@ class SequenceRepairScenarioTest {
         KnownIssue.expectFailure(
                 "the MsgSeqNum of the reply",
                 () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThan(2500));
+    }
+
+    /** Returns a venue that expects the inbound number 6, and has refused the Logons 1 to 3 as too low. */
+    private static SessionVenue refuseThreeLogonsAfterAFill() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        while (venue.broker.getNextSeqNum() < 6) {
+            venue.requestOrdStatus();
+        }
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(1);
+        for (int seqNum = 1; seqNum <= 3; seqNum++) {
+            venue.broker.tryLogOn(PRIMARY, seqNum, "141=N");
+            assertThat(venue.waitForMessage("35=5")).contains("MsgSeqNum too low");
+            venue.runForMs(1000);
+        }
+        return venue;
     }
 
     private static void cutOffPrimary(SessionVenue venue) {

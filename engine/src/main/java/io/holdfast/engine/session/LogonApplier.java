@@ -174,6 +174,11 @@ public final class LogonApplier {
                 rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
             }
         }
+        if (table.version.isAtLeast(ClusterVersion.V4)
+                && directory.resetsAtEndOfDay(sessionId)
+                && !rows.getFlag(sessionId, IS_RESET_DUE)) {
+            table.earlyLogoutCounts.addLogout(sessionId);
+        }
     }
 
     private void recordOutcome(int sessionId, int clientId, long logonId, LogonOutcome outcome, long replySeqNum) {

@@ -67,7 +67,8 @@ final class LogonRules {
     long computeReplySeqNum(int clientId, LogonDecoder logon, long sequenceLease) {
         long logoutCount = table.logoutCounts.getValue(logon.sessionId(), 0);
         if (isReset(logon)) {
-            return logon.reset() == Flag.TRUE ? 1 : 1 + logoutCount;
+            long earlyCount = table.earlyLogoutCounts.countLogoutsSinceReset(logon.sessionId(), logon.inboundSeqNum());
+            return logon.reset() == Flag.TRUE ? 1 : 1 + earlyCount + logoutCount;
         }
         boolean hasLogoutAboveLease = table.hasLogoutAboveLease(logon.sessionId());
         return table.getNextOutboundSeqNum(logon.sessionId())

@@ -337,6 +337,7 @@ public final class SessionNumbering {
         if (table.provisionalLogons.isProvisional(sessionId)) {
             completeDeferredReset(sessionId);
             table.provisionalLogons.discardRow(sessionId);
+            table.earlyLogoutCounts.clearCount(sessionId);
         }
     }
 

@@ -56,6 +56,7 @@ public final class SessionTable {
     final HandoverRequests handoverRequests;
     final BrokerClocks brokerClocks;
     final OutagePhases outagePhases;
+    final EarlyLogoutCounts earlyLogoutCounts;
     final ActiveVersion version;
 
     /** By client: whether it has committed nothing since its ClientLost. */
@@ -87,6 +88,7 @@ public final class SessionTable {
         this.handoverRequests = new HandoverRequests(memory);
         this.brokerClocks = new BrokerClocks(memory, rows);
         this.outagePhases = new OutagePhases(memory);
+        this.earlyLogoutCounts = new EarlyLogoutCounts(memory);
     }
 
     public void setClientLost(int clientId, boolean isLost) {

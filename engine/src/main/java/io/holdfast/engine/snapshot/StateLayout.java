@@ -52,7 +52,7 @@ public final class StateLayout {
                 definition-revision gateways.addresses venue.config-time venue.gateway-time
                 archive.dates matching.latestDataLossTime matching.lostOrderIds
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
-                sessions.lost-clients sessions.outage-phases sessions.provisional-logons
+                sessions.early-logout-counts sessions.lost-clients sessions.outage-phases sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates
                 drop-copies.discarded.free-nodes drop-copies.discarded.lists drop-copies.discarded.nodes
                 trail.amendments.free-nodes trail.amendments.lists trail.amendments.nodes
