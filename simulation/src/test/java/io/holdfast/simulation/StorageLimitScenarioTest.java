@@ -33,6 +33,7 @@ class StorageLimitScenarioTest {
     private static final long DISK_BUDGET_BYTES = 200 << 20;
     private static final int RESERVED_ANSWER_COUNT = 10_000;
     private static final int LIVE_ORDER_COUNT = 3000;
+    private static final String LONG_PARTIES = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
 
     private final LimitedVenue venue = new LimitedVenue(0, DISK_BUDGET_BYTES, SessionLimits.NONE);
     private final ScriptedBroker heavy = venue.logOn(0);
@@ -134,14 +135,13 @@ class StorageLimitScenarioTest {
     @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35"})
     void hasRoomForTheCancelsOfARestrictedFirm(
             boolean hasOrderParties, boolean hasCancelParties, boolean isOutage, int maxStorePercent) {
-        String parties = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
         int orderCount = 0;
         while (!isRestricted() && (!hasCancelParties || orderCount < 150_000)) {
             int firstIndex = orderCount;
             venue.exchangeMessages(
                     heavy,
                     BATCH_SIZE,
-                    index -> formatOrder("A" + (firstIndex + index)) + (hasOrderParties ? parties : ""));
+                    index -> formatOrder("A" + (firstIndex + index)) + (hasOrderParties ? LONG_PARTIES : ""));
             orderCount += BATCH_SIZE;
         }
 
@@ -156,12 +156,12 @@ class StorageLimitScenarioTest {
                     heavy,
                     10 * BATCH_SIZE,
                     index -> formatCancel("C" + (firstIndex + index), "A" + (firstIndex + index))
-                            + (hasCancelParties ? parties : ""));
+                            + (hasCancelParties ? LONG_PARTIES : ""));
             List<String> responses = venue.receiveMessages(heavy, 10 * BATCH_SIZE);
             if (hasCancelParties) {
                 assertThat(responses.stream()
                                 .filter(response -> !response.contains(
-                                        response.contains("|150=4|") ? parties : "send a mass cancel"))
+                                        response.contains("|150=4|") ? LONG_PARTIES : "send a mass cancel"))
                                 .limit(1))
                         .isEmpty();
             }
@@ -354,6 +354,40 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void appliesACancelWithLongFieldsBeyondTheirReserve() {
+        exhaustCancelFieldReserve();
+
+        String answer = venue.exchangeMessage(heavy, formatCancel("C0", "A0") + LONG_PARTIES);
+
+        KnownIssue.expectFailure("send a mass cancel", () -> assertThat(answer).contains("|150=4|"));
+        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0"))).contains("|150=4|");
+    }
+
+    @Test
+    void refusesNoResendOfAnAppliedCancelBeyondTheFieldReserve() {
+        ScriptedBroker moving = venue.logOn(2, 1);
+        venue.exchangeMessage(moving, formatOrder("M"));
+        exhaustCancelFieldReserve();
+        GatewayMember origin = venue.cluster.gateways.getLast();
+        venue.cluster.matchers.forEach(matcher -> venue.simulator.getNetwork().partition(matcher.node, origin.node));
+        String cancel = formatCancel("C", "M") + LONG_PARTIES;
+        int seqNum = moving.getNextSeqNum();
+        assertThat(venue.exchangeMessage(moving, cancel)).contains("|150=6|");
+        moving.disconnect();
+        origin.node.powerOff();
+        venue.simulator.runFor(5 * SECOND_NS);
+        moving.logOnAtBackup(/* isReset= */ false);
+        venue.cluster.waitUntil(
+                "the ResendRequest", () -> !moving.listMessages("35=2").isEmpty());
+
+        moving.resendMessage(seqNum, "F", cancel.substring("F|".length()));
+        venue.simulator.runFor(3 * SECOND_NS);
+
+        assertThat(moving.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+        assertThat(moving.listMessages("35=j")).isEmpty();
+    }
+
+    @Test
     void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
         ScriptedBroker other = venue.logOn(1);
         venue.exchangeMessages(other, 80_000, index -> formatOrder("A" + index));
@@ -519,6 +553,13 @@ class StorageLimitScenarioTest {
                                     ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
                                     : formatReplace(allocateId(), "A0")));
         }
+    }
+
+    /** Uses up the firm's room for the own fields of cancels at gateway 0. The order A0 stays open. */
+    private void exhaustCancelFieldReserve() {
+        venue.exchangeMessages(heavy, 15_000, index -> formatOrder("A" + index));
+        floodUntilRefusalsAreUnstored();
+        venue.exchangeMessages(heavy, 3000, index -> formatCancel(allocateId(), "A" + (index + 1)) + LONG_PARTIES);
     }
 
     private void fillOrderPartlyAndFlood() {

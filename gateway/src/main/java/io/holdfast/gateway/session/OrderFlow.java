@@ -351,7 +351,12 @@ final class OrderFlow {
 
     /** Tells whether the oldest request is a resend whose outcome the broker already has. */
     boolean isHeadAnswered() {
-        int gapIndex = findGapIndex(queue.getHeadSeqNum());
+        return isAnsweredResend(queue.getHeadSeqNum());
+    }
+
+    /** Tells whether {@code seqNum} lies in the Logon's gap, and the held copy of its request was answered. */
+    boolean isAnsweredResend(long seqNum) {
+        int gapIndex = findGapIndex(seqNum);
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
     }
 

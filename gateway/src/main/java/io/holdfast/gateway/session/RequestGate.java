@@ -104,6 +104,7 @@ record RequestGate(
         SessionAdmission admission = entry.getAdmission();
         return cancel.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST
                 || !admission.mustReserveCancelFields(clock.getNowNs())
+                || flow.isAnsweredResend(cancel.getLong(Tags.MSG_SEQ_NUM))
                 || admission.tryReserveCancelFields(flow.measureAttributes(cancel));
     }
 
