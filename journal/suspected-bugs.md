@@ -1,4 +1,4 @@
-# Suspected bugs in consensus, storage and matching
+# Suspected bugs
 
 Models that tested or read the system left these leads without running them. The last column says how each was settled.
 
@@ -37,5 +37,20 @@ Models that tested or read the system left these leads without running them. The
 | An unreadable key blocks revocations, or an unlisted one is loaded | Already fixed: [the first](bug-revocation-with-unreadable-key.md) and [the second](bug-unlisted-private-key.md). | Reading |
 | Translated error texts, a late compression library, unsynced renames | Already fixed: [texts](bug-translated-error-texts.md), [library](bug-late-compression-library.md) and [renames](bug-unsynced-configuration-rename.md). | Their journal files |
 | An IPv6 address stops nodes; a segment is closed unsynced | Already fixed: [the first](bug-ipv6-address-stops-node.md) and [the second](bug-segment-closed-unsynced.md). | Cluster |
+| A second close within 1 s puts 34=0 into the audit, or the expiries under the next date | Not reproduced within one date. After two closes 33 ms apart, the audit had all 30,000 expiries with their true numbers, and the export all rows. Closes on two dates were not tried. | Cluster |
+| An invalid message in a drain drops the orders behind it; a resend from just before an outage waits; a held ClOrdID occupies the next day | [Tried](held-cancels.md#leads-that-were-tried). | That file |
+| A restricted firm's resent order is refused; a replace's fields and a cancel's report escape the budget | Already fixed: [the first](bug-repeat-refused-at-storage-limit.md), [the second](bug-replace-fields-charged-to-others.md) and [the third](bug-cancels-exceed-their-reserve.md). | Their tests |
+| An unstored answer or a mass status from before a reset answers later requests | Already fixed: [the first](bug-056-unstored-answers-dropped.md) and [the second](bug-mass-status-from-before-a-reset.md). | Reading |
+| An old backlog gets a SendingTime Logout; requests behind a gap get no response | Already fixed: [the first](bug-sending-time-after-back-pressure.md) and [the second](bug-requests-behind-gap-unanswered.md). | Their journal files |
+| A silent connection stops delivery tracking; repeated cancels exhaust the buffers | Already fixed: [the first](bug-short-connection-stops-delivery.md) and [the second](bug-repeated-cancels-drain-budget.md). | Their journal files |
+| An overtaken mass cancel cancels a replaced order; a refused order keeps an alias | Already fixed: [the first](bug-overtaken-mass-cancel.md) and [the second](bug-045-refused-order-keeps-alias.md). | Their journal files |
+| `force-recovery` beside a leader or running gateways | Already fixed: [the first](bug-loss-through-leader.md) and [the second](bug-journal-of-lost-history-waives-fills.md). | The changelog |
+| A restore from before `add-gateway` or `retire-gateway` | Already fixed: [the first](bug-restore-forgets-added-gateway.md) and [the second](bug-restore-across-retirement.md). | Their journal files |
+| An old leader reverts the schedule; `local start` prevents the format | Already fixed: [the first](bug-old-leader-reverts-schedule.md) and [the second](bug-local-start-prevents-format.md). | Their journal files |
+| An interrupted `retire-gateway` cannot be repeated | [Already fixed](bug-084-concurrent-add-gateway.md). | Reading |
+| `apply-config` says "no row was applied" after a commit | Already fixed: it first compares the rows with the leader's again. | Reading |
+| The release archive's documents have dead links | `performance.md` and `simulation.md` still have 11 links into `journal/` and `benchmarks/`. Left. | Reading |
 | Several old disks, a second `format`, a version 1 log's torn batch, a diverging leader's last second, a majority of wrong clocks | Stated limits, unchanged. | Not tried |
 | Seeds 6004847 and 7098103 failed once | A seed replays only on its commit, which is not known. | Not tried |
+| A refused Logon that commits late takes over a live connection | Not reproduced with the matcher paused for 0.5, 1.5 and 3 s. The session stayed logged on, and its order open. | Cluster |
+| `backup` retries wrongly when its snapshot is replaced | The retry was not reached. A backup that was paused across two snapshots lost its link and exited with 3, and `verify-backup` refused its directory. | Cluster |
