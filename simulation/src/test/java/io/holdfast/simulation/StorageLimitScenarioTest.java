@@ -359,7 +359,8 @@ class StorageLimitScenarioTest {
 
         String answer = venue.exchangeMessage(heavy, formatCancel("C0", "A0") + LONG_PARTIES);
 
-        KnownIssue.expectFailure("fields over 32 bytes", () -> assertThat(answer).contains("|150=4|"));
+        KnownIssue.expectFailure(
+                "fields over 32 bytes", () -> assertThat(answer).contains("|150=4|"));
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0"))).contains("|150=4|");
     }
 
