@@ -38,3 +38,9 @@ no leader, which `audit` printed after one status query. The command now waits 2
 
 Its four methods each started a cluster at the same time, and two commands printed nothing for 60 s. They now run one after
 another, like those of the other classes that inject faults.
+
+## `StorageBudgetTest.statusFloodRestrictsOnlyItsFirmAndAPurgeFreesTheDisk`
+
+It failed in one of five runs, because an order was refused with 380=0 instead of 150=8. The restriction begins at any point of a batch of 20,000 status
+requests. If 10,000 of them follow it, their answers use up the firm's reserve, and the next order's refusal is not stored. The test now
+accepts either refusal, and requires its ClOrdID and the storage limit as its reason.

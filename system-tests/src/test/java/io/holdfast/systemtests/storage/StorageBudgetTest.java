@@ -67,8 +67,15 @@ class StorageBudgetTest {
             String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
             TestCluster.waitUntil("the restriction", () -> {
                 heavy.expectResponses(20_000, _ -> status, "150=I|39=0");
-                return sibling.expectResponse(formatBuy("A" + heavy.getNextSeqNum(), symbol, 1, "1"), "35=8")
-                        .hasFields("150=8");
+                String clOrdId = "A" + heavy.getNextSeqNum();
+                ReceivedMessage response = sibling.expectResponse(formatBuy(clOrdId, symbol, 1, "1"), "43=");
+                if (response.hasFields("35=8|150=0")) {
+                    return false;
+                }
+                // If the restriction began early in the batch, the remaining answers used up the firm's reserve.
+                response.assertFields(response.hasFields("35=j") ? "380=0|379=" + clOrdId : "150=8|11=" + clOrdId);
+                assertThat(response.getValue(58)).contains("storage");
+                return true;
             });
             heavy.expectResponses(100_000, _ -> status, "150=I|39=0");
             light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
