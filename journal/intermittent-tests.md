@@ -43,4 +43,13 @@ another, like those of the other classes that inject faults.
 
 It failed in one of five runs, because an order was refused with 380=0 instead of 150=8. The restriction begins at any point of a batch of 20,000 status
 requests. If 10,000 of them follow it, their answers use up the firm's reserve, and the next order's refusal is not stored. The test now
-accepts either refusal, and requires its ClOrdID and the storage limit as its reason.
+sends an order after every 500 of them, which fit in the smallest reserve, and requires 150=8. A first change accepted either refusal, and
+[failed its review](test-change-reviews.md#changes-after-2ee9992b).
+
+## The reproduction of [`audit`'s wrong OrdStatus](bug-086-audit-pending-status.md)
+
+The script paused three matchers, sent a sell and then a cancel of the resting buy, and waited for the fill. In 5 of 8 runs none came.
+The cancel had not overtaken the sell: in the traced run the sell got its notice and then 150=8, "the request expired unexecuted", with ExecID 2,
+and the cancel ExecID 3. The pause had ended in an election, and a new leader that lacks a late order gets only its expiry marker. The
+interface promises such an order "its true outcome", not its execution, so the script was wrong. It now uses one matcher, which stays
+leader. It held in 5 of 5 runs, and still shows the bug on 0fc5799f.

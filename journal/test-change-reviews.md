@@ -152,3 +152,11 @@ and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says
 | Exception 7 | A real run calls every gateway that a session left unreachable. |
 | Exception 11 | Narrowed only in seeds. In a real run, every session that delays itself has no time limit. |
 | Exception 12 | No time limit while the session's own gateway is paused or on a slow disk. The README states that, and the interface does not. |
+
+## Changes after 2ee9992b
+
+A model that wrote none of these changes read them.
+
+| change | verdict |
+| --- | --- |
+| `StorageBudgetTest` accepts 150=8 or 380=0 for the first refused order (e794eaca) | Not accepted. The interface allows a BusinessMessageReject only without a majority. 380=0 beyond the reserve is a known issue, and the test would have passed with no reserve at all. It now orders after every 500 status requests of the same flood, and requires 150=8, the ClOrdID and the reason. |

@@ -18,6 +18,9 @@ class StorageBudgetTest {
     private static final int BATCH_SIZE = 200;
     private static final int MAX_ORDER_COUNT = 100_000;
 
+    /** Below a restricted firm's smallest reserve of 1,000 stored answers, so its first refused order must get 150=8. */
+    private static final int STATUS_COUNT_PER_ORDER = 500;
+
     /** Makes each order take more memory, so that fewer reach the budget. */
     private static final String ROUTING_FIELDS = "|115=" + "C".repeat(32) + "|116=" + "S".repeat(32);
 
@@ -66,16 +69,17 @@ class StorageBudgetTest {
             heavy.expectResponse(formatBuy("first", symbol, 1, "1"), "150=0");
             String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
             TestCluster.waitUntil("the restriction", () -> {
-                heavy.expectResponses(20_000, _ -> status, "150=I|39=0");
-                String clOrdId = "A" + heavy.getNextSeqNum();
-                ReceivedMessage response = sibling.expectResponse(formatBuy(clOrdId, symbol, 1, "1"), "43=");
-                if (response.hasFields("35=8|150=0")) {
-                    return false;
+                for (int statusCount = 0; statusCount < 20_000; statusCount += STATUS_COUNT_PER_ORDER) {
+                    heavy.expectResponses(STATUS_COUNT_PER_ORDER, _ -> status, "150=I|39=0");
+                    String clOrdId = "A" + heavy.getNextSeqNum();
+                    ReceivedMessage response =
+                            sibling.expectResponse(formatBuy(clOrdId, symbol, 1, "1"), "35=8|11=" + clOrdId);
+                    if (!response.hasFields("150=0")) {
+                        assertThat(response.assertFields("150=8").getValue(58)).contains("storage");
+                        return true;
+                    }
                 }
-                // If the restriction began early in the batch, the remaining answers used up the firm's reserve.
-                response.assertFields(response.hasFields("35=j") ? "380=0|379=" + clOrdId : "150=8|11=" + clOrdId);
-                assertThat(response.getValue(58)).contains("storage");
-                return true;
+                return false;
             });
             heavy.expectResponses(100_000, _ -> status, "150=I|39=0");
             light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
