@@ -25,6 +25,7 @@ final class LeaseUsage {
         long threshold = sequenceLease * 3 / 4;
         Queue<Integer> uncommittedIndexes = new ArrayDeque<>();
         NavigableSet<Integer> unansweredIndexes = new TreeSet<>();
+        BitSet heldIndexes = new BitSet();
         Event event = new Event();
         long previousNs = Long.MIN_VALUE;
         for (int index = 1; index < history.getEventCount(); index++) {
@@ -39,10 +40,16 @@ final class LeaseUsage {
             } else if (type.isReceivedApplicationMessage()) {
                 unansweredIndexes.remove(event.getLink());
             }
+            if (event.isPendingNotice()) {
+                heldIndexes.set(event.getLink());
+            }
             if (isMatcherReport(event)) {
                 unansweredIndexes.headSet(event.getLink()).clear();
                 // A gateway's records are committed in order, so those ahead of the answered request are.
-                while (!uncommittedIndexes.isEmpty() && uncommittedIndexes.peek() < event.getLink()) {
+                // A held request may have been applied from a copy, ahead of them all.
+                while (!heldIndexes.get(event.getLink())
+                        && !uncommittedIndexes.isEmpty()
+                        && uncommittedIndexes.peek() < event.getLink()) {
                     uncommittedIndexes.remove();
                 }
             } else if (type.isReceived() && !event.hasFlag(Event.POSS_DUP)) {

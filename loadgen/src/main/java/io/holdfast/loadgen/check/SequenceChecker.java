@@ -54,6 +54,12 @@ final class SequenceChecker {
     /** The event indexes of the messages that a resend has delivered, which proves that they are committed. */
     private final BitSet resentIndexes = new BitSet();
 
+    /** The event indexes of unrequested duplicates of the previous message, which a gateway sends in place of a Heartbeat. */
+    private final BitSet keepAliveIndexes = new BitSet();
+
+    /** The MsgSeqNum of the last received message, or 0 if a ResendRequest has followed it. */
+    private int previousSeqNum;
+
     SequenceChecker(SessionHistory history, long epochOffsetNs, CheckOptions options, Findings findings) {
         this.history = history;
         this.epochOffsetNs = epochOffsetNs;
@@ -99,6 +105,7 @@ final class SequenceChecker {
             case LOGON -> recordLogon();
             case DISCONNECTED -> countDisconnect();
             case SENT_RESEND_REQUEST -> {
+                previousSeqNum = 0;
                 if (event.getCode() != 0) {
                     findings.incrementCounter(Counter.BROKER_RESEND_REQUESTS);
                 }
@@ -173,6 +180,8 @@ final class SequenceChecker {
                     ViolationKind.TEXT_TOO_LONG, event, "Text(58) exceeds " + Codes.MAX_TEXT_LENGTH + " characters");
         }
         boolean isGapFill = type == EventType.GAP_FILL;
+        keepAliveIndexes.set(event.getIndex(), seqNum == previousSeqNum);
+        previousSeqNum = seqNum;
         highestSeqNum = Math.max(highestSeqNum, isGapFill ? event.getRangeEnd() - 1 : seqNum);
         hasPossResend |= event.hasFlag(Event.POSS_RESEND);
         sortKeys[sortKeyCount++] = (long) seqNum << Integer.SIZE | (isGapFill ? 0 : NOT_GAP_FILL) | event.getIndex();
@@ -208,7 +217,9 @@ final class SequenceChecker {
             } else {
                 acceptOriginal(seqNum < gapFillEnd);
             }
-            if (event.getType().isReceivedApplicationMessage() && event.hasFlag(Event.POSS_DUP)) {
+            if (event.getType().isReceivedApplicationMessage()
+                    && event.hasFlag(Event.POSS_DUP)
+                    && !keepAliveIndexes.get(event.getIndex())) {
                 resentIndexes.set(original.getIndex());
             }
             nextSeqNum = Math.max(nextSeqNum, Math.max(seqNum + 1, gapFillEnd));

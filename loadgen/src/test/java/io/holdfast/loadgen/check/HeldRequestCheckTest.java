@@ -210,6 +210,25 @@ class HeldRequestCheckTest {
                 .isEqualTo(addressIndex == BACKUP ? Set.of() : Set.of(ViolationKind.REPORT_GAP_FILLED));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsGapFillOfDuplicatedRefusalOnlyIfNoResendWasRequested(boolean isResendRequested) {
+        Event replace = sendRequest(EventType.REPLACE, order.getIndex());
+        Event reject = receiveResponse(EventType.BUSINESS_REJECT, replace);
+        if (isResendRequested) {
+            appendEvent(EventType.SENT_RESEND_REQUEST);
+        }
+        nextSeqNum = reject.getSeqNum();
+        receiveResponse(EventType.BUSINESS_REJECT, replace).addFlag(Event.POSS_DUP);
+        logOn(BACKUP);
+        Event gapFill = appendEvent(EventType.GAP_FILL);
+        gapFill.addFlag(Event.POSS_DUP);
+        gapFill.setSeqNum(reject.getSeqNum());
+        gapFill.setRangeEnd(reject.getSeqNum() + 1);
+
+        assertThat(findViolations()).isEqualTo(isResendRequested ? Set.of(ViolationKind.REPORT_GAP_FILLED) : Set.of());
+    }
+
     @Test
     void reportsOvertakenMassCancel() {
         Event massCancel = sendRequest(EventType.MASS_CANCEL, 0);
