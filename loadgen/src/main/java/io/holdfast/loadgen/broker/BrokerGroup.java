@@ -23,6 +23,7 @@ final class BrokerGroup implements Agent {
     private final List<SessionAudit> audits = new ArrayList<>();
     private final LoadDriver loadDriver;
     private final MisbehaviorDriver misbehaviorDriver;
+    private final ClockStepMonitor clockSteps;
     private final long progressTimeoutNs;
     private final long timerStepNs;
 
@@ -46,6 +47,7 @@ final class BrokerGroup implements Agent {
         }
         this.loadDriver = new LoadDriver(plan, sessions, context);
         this.misbehaviorDriver = new MisbehaviorDriver(sessions, context);
+        this.clockSteps = new ClockStepMonitor(context.environment.getClock());
         this.progressTimeoutNs = context.options.audit().progressTimeout().toNanos();
         this.timerStepNs = Math.max(1, TIMER_PERIOD_NS / sessions.size());
         this.nextTimerNs = context.getNowNs();
@@ -59,6 +61,7 @@ final class BrokerGroup implements Agent {
         }
         int workCount = phase.isUnderLoad() ? runLoad(nowNs) : runUntimedPhase(nowNs);
         checkTimers(nowNs);
+        clockSteps.takeSampleIfDue(nowNs);
         workCount += flushSessions(nowNs);
         context.metrics.publishValues(context.generator.getRestingOrderCount());
         return workCount;
@@ -69,7 +72,7 @@ final class BrokerGroup implements Agent {
     }
 
     GeneratorStatistics getStatistics() {
-        return loadDriver.getStatistics();
+        return loadDriver.getStatistics(clockSteps.getStepNs());
     }
 
     private void enterPhase(Phase newPhase, long nowNs) {

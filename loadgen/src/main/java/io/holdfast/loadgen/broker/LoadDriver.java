@@ -104,14 +104,15 @@ final class LoadDriver {
         context.environment.requestWakeUp(arrivals.getNextArrivalNs());
     }
 
-    GeneratorStatistics getStatistics() {
+    GeneratorStatistics getStatistics(long clockStepNs) {
         double suspendedShare = (double) discardedCount / Math.max(1, discardedCount + lagsUs.getTotalCount());
         return new GeneratorStatistics(
                 rate * (1 - suspendedShare),
                 skippedCount,
                 lagsUs.getValueAtPercentile(99) * 1000,
                 lagsUs.getMaxValue() * 1000,
-                stallCount);
+                stallCount,
+                clockStepNs);
     }
 
     private BrokerSession drawSession() {

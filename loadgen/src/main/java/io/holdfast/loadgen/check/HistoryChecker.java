@@ -45,7 +45,10 @@ public final class HistoryChecker {
                 countDistinctSessions() >= recordings.getFirst().venueSessionCount();
         List<CheckedSession> sessions = new ArrayList<>();
         for (Recording recording : recordings) {
-            sessions.addAll(mapAll(recording.sessions(), history -> new CheckedSession(history, recording, options)));
+            CheckOptions recordingOptions =
+                    options.withClockStep(recording.generator().clockStepNs());
+            sessions.addAll(
+                    mapAll(recording.sessions(), history -> new CheckedSession(history, recording, recordingOptions)));
         }
         Findings findings = new Findings("all sessions");
         sessions.forEach(session -> findings.addAll(session.getFindings()));

@@ -16,7 +16,7 @@ public record Recording(
         List<Fault> faults,
         List<SessionHistory> sessions,
         int formatVersion) {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     public Recording(
             int venueSessionCount,

@@ -75,7 +75,12 @@ public final class RecordingFile {
         int venueSessionCount = input.readInt();
         RunTimes times = new RunTimes(input.readLong(), input.readLong(), input.readLong(), input.readLong());
         GeneratorStatistics generator = new GeneratorStatistics(
-                input.readDouble(), input.readLong(), input.readLong(), input.readLong(), input.readLong());
+                input.readDouble(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                version >= 4 ? input.readLong() : 0);
         List<Fault> faults = new ArrayList<>();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             faults.add(new Fault(input.readUTF(), input.readLong(), input.readLong()));
@@ -102,6 +107,7 @@ public final class RecordingFile {
         output.writeLong(generator.lagP99Ns());
         output.writeLong(generator.lagMaxNs());
         output.writeLong(generator.stallCount());
+        output.writeLong(generator.clockStepNs());
     }
 
     private static void writeProfile(SessionProfile profile, DataOutput output) throws IOException {

@@ -88,6 +88,13 @@ public final class ResultFormatter {
                 generator.lagMaxNs() / 1e6,
                 generator.stallCount(),
                 generator.skippedCount());
+        if (generator.clockStepNs() >= 1_000_000) {
+            addLine(
+                    lines,
+                    "clock",
+                    "this machine's wall clock stepped by %.3f s, which the checks allow for",
+                    generator.clockStepNs() / 1e9);
+        }
         addLine(
                 lines,
                 "latency",

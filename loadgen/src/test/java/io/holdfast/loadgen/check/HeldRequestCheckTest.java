@@ -313,7 +313,7 @@ class HeldRequestCheckTest {
                 defaults.maxClockError(),
                 VenueRules.UNKNOWN);
         Recording recording = new Recording(
-                1, new RunTimes(0, 0, 0, 0), new GeneratorStatistics(0, 0, 0, 0, 0), List.of(), List.of(history));
+                1, new RunTimes(0, 0, 0, 0), new GeneratorStatistics(0, 0, 0, 0, 0, 0), List.of(), List.of(history));
         return new CheckedSession(history, recording, options)
                 .getFindings()
                 .toResult(true)
