@@ -1,13 +1,23 @@
-# After the matchers' clocks step back, a notice treats a finished order as unknown
+# A gateway ignored the day's start, so a notice dated a finished order wrongly
 
-**Found by** seed 3030004820 of the simulation, on c8186298. It was not reproduced on real processes.
+**Found by** seed 3030004820 of the simulation, on c8186298. A model that examined the seed then reproduced it on real processes.
 
 **Symptom.** The only matcher restarted with its clock before the trading day's start. An order then ended, and a cancel named it in an outage.
-The notice had 39=6 and 151=0, as for an unknown order. The outcome was right.
+The notice had 39=6 and 151=0, as for an unknown order. The outcome was right. With right clocks, a close had the opposite effect:
+the notice described the previous day's order.
 
-**Cause.** `OrderTracker.findCurrentOrder` decides by TransactTime whether a close has removed a finished order. In that seed,
-the order's was 40 s before the day's start.
+**Cause.** A gateway dates a finished order by its TransactTime, and the matchers lower the day's start when log time steps back.
+The gateway took that start only from a leader with a window. While a lost gateway's cancel-on-disconnect is due, the leader
+grants none for seconds, but sends reports. Besides, the status with the lower start followed the entry's reports by up to 50 ms.
 
-**Open.** No fix was tried. The cache would have to keep the number of the day on which an order ended, instead of the time.
+The first guess, that the cache needs day numbers in place of times, was wrong. Earlier scenarios had lacked the lost gateway.
 
-**Test.** Only that seed, on that commit. Two scenarios that restart three matchers with such clocks did not reproduce it.
+**Fix.** The gateway takes the day from the leader or candidate with the latest applied entry. A matcher sends its status as soon as
+an entry lowers the start, before that entry's reports.
+
+**Tests.** All three of `DayStartScenarioTest` fail without it. Both cases without a window fail on real processes at e794eaca, and pass now.
+
+**Cost.** A link whose send buffer is full at such a step is closed.
+
+**Not covered.** Times still date orders. If log time steps back across a close, an order that finished between the new time and that
+close counts for the current day at a gateway that still has it.

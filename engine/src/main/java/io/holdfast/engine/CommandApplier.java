@@ -59,6 +59,7 @@ final class CommandApplier {
 
     /** Applies what the time of an entry causes, before its commands. */
     void startEntry(long timestampNs, boolean hasCommands) {
+        long dayStartNs = state.dayCloser.getDayStartNs();
         if (hasCommands) {
             state.matching.getControls().advanceTime(timestampNs);
         }
@@ -67,6 +68,9 @@ final class CommandApplier {
         }
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
+        }
+        if (state.dayCloser.getDayStartNs() < dayStartNs) {
+            listener.onDayStartLowered();
         }
     }
 

@@ -350,6 +350,11 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onDayStartLowered() {
+            gatewayOutput.onDayStartLowered();
+        }
+
+        @Override
         public void onLateRefusal(int sessionId) {
             gatewayOutput.onLateRefusal(sessionId);
         }

@@ -87,6 +87,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long sequenceLease;
     private long dayStartNs;
     private long dayEndNs;
+    private long dayEntryTerm;
+    private long dayEntryIndex;
     private long leaderDirectoryVersion;
     private long lastProgressNs;
     private long leaderHeardNs;
@@ -389,7 +391,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         activeVersion = Math.max(activeVersion, status.activeVersion());
         matchers.onStatus(matcher, status);
         followLeader();
-        if (matcher.equals(leader)) {
+        updateTradingDay(matcher, status);
+    }
+
+    /** A candidate, and a leader that grants no window, send reports too. The latest applied entry decides. */
+    private void updateTradingDay(MatcherView matcher, MatcherStatusDecoder status) {
+        boolean isLatest = status.appliedTerm() > dayEntryTerm
+                || (status.appliedTerm() == dayEntryTerm && status.appliedIndex() >= dayEntryIndex);
+        if (isLatest && (matcher.state == NodeState.LEADER || matcher.state == NodeState.CANDIDATE)) {
+            dayEntryTerm = status.appliedTerm();
+            dayEntryIndex = status.appliedIndex();
             dayStartNs = status.dayStartNs();
             dayEndNs = status.dayEndNs();
         }

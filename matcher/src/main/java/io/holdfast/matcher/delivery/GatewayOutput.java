@@ -85,23 +85,19 @@ public final class GatewayOutput implements Agent {
     /** Writes the new state to every gateway at once, since a failover waits for it. */
     public void onStateChanged(NodeState previousState, long nowNs) {
         fairRate.resetRate(nowNs);
-        for (GatewayLink gateway : gateways) {
-            if (gateway != null) {
-                gateway.isStatusDue = true;
-                stateSender.sendStatusIfDue(gateway, nowNs);
-                gateway.link.flush();
-                if (gateway.isStatusDue) {
-                    // The gateway resubmits only if it learns that this replica has dropped its requests.
-                    gateway.link.close("the send buffer is full");
-                }
-            }
-        }
+        // The gateway resubmits only if it learns that this replica has dropped its requests.
+        sendStatusOrClose(nowNs);
         if (replica.hasLostLeadership(previousState)) {
             subscriptions.removeAll();
         }
         if (replica.isServing() == (previousState == NodeState.RECOVERING)) {
             subscriptions.onServingChanged();
         }
+    }
+
+    /** The status must precede the entry's reports, which a gateway would otherwise take for an earlier day's. */
+    public void onDayStartLowered() {
+        sendStatusOrClose(environment.getClock().getNanoTime());
     }
 
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
@@ -221,6 +217,19 @@ public final class GatewayOutput implements Agent {
 
     FetchServer getFetchServer() {
         return fetchServer;
+    }
+
+    private void sendStatusOrClose(long nowNs) {
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                gateway.isStatusDue = true;
+                stateSender.sendStatusIfDue(gateway, nowNs);
+                gateway.link.flush();
+                if (gateway.isStatusDue) {
+                    gateway.link.close("the send buffer is full");
+                }
+            }
+        }
     }
 
     private void broadcastSpread(int sessionId, int spreadPercent) {
