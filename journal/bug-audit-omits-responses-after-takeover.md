@@ -24,5 +24,4 @@ that was only paused names in its closing record the numbers that it never wrote
 In that test the backup is reachable, so copies of the responses would decide it. They are not built.
 
 `audit` exits with 1 there, whether or not anything is missing. The engine stores an `UnclosedEpoch` with the numbers in doubt, and
-narrows or empties it when the gateway returns. Before the next Logon, seal or return, the live `audit` of a lost gateway's session
-has only what is committed, and exits with 0.
+narrows or empties it when the gateway returns. It also does [before the next Logon](bug-audit-of-lost-gateways-session.md).

@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.ResendItemEncoder;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -119,8 +120,14 @@ final class ReadSlot implements Worker.Task {
         SequenceRuns.ItemHandler handler = createItemHandler(state);
         long nextCursor;
         if (cursor >= TrailAmendments.FIRST_CURSOR) {
+            // One item is reserved for the current epoch.
             nextCursor = state.trailAmendments.listLocators(
-                    sessionId, cursor, maxItemCount, locator -> handler.onItem(0, 0, false, (byte) 0, 0, locator));
+                    sessionId, cursor, maxItemCount - 1, locator -> handler.onItem(0, 0, false, (byte) 0, 0, locator));
+            if (nextCursor == 0) {
+                state.trailAmendments
+                        .findCurrentUnclosedEpoch(state.sessions, sessionId)
+                        .ifPresent(this::addUnstoredItem);
+            }
         } else {
             nextCursor = state.runs.resolveTrail(
                     sessionId,
@@ -216,13 +223,22 @@ final class ReadSlot implements Worker.Task {
 
     private SequenceRuns.ItemHandler createItemHandler(EngineState state) {
         return (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
-            pendingStatuses[messages.getMessageCount()] = pendingStatus;
-            runIndexes[messages.getMessageCount()] = runIndex;
-            seqNums[messages.getMessageCount()] = seqNum;
-            reportIndexes[messages.getMessageCount()] = reportIndex;
-            possResendFlags[messages.getMessageCount()] = isPossResend;
+            setItemFields(seqNum, reportIndex, isPossResend, pendingStatus, runIndex);
             messages.addMessage(state.store, locator);
         };
+    }
+
+    private void addUnstoredItem(DirectBuffer message) {
+        setItemFields(0, 0, false, (byte) 0, 0);
+        messages.addUnstoredMessage(message);
+    }
+
+    private void setItemFields(long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, int runIndex) {
+        pendingStatuses[messages.getMessageCount()] = pendingStatus;
+        runIndexes[messages.getMessageCount()] = runIndex;
+        seqNums[messages.getMessageCount()] = seqNum;
+        reportIndexes[messages.getMessageCount()] = reportIndex;
+        possResendFlags[messages.getMessageCount()] = isPossResend;
     }
 
     private void deliverReports(int sessionId, ReportConsumer consumer) {

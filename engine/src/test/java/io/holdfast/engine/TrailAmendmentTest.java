@@ -63,6 +63,42 @@ class TrailAmendmentTest {
     }
 
     @Test
+    void listsCurrentEpochAsUnclosedWhileItsGatewayIsLost() {
+        session.logOn(PRIMARY);
+        session.sendOrders(3);
+        assertThat(listAllAmendments()).isEmpty();
+
+        fixture.applyCommands(TestMessages.encodeClientLost(PRIMARY, 1));
+        assertThat(listAllAmendments()).containsExactly("unclosed 2-?");
+
+        session.close(3, 3);
+        assertThat(listAllAmendments()).isEmpty();
+    }
+
+    @Test
+    void listsCurrentEpochAsUnclosedUntilItsJournalIsReplayed() {
+        session.logOn(PRIMARY);
+
+        fixture.restartClient(PRIMARY, /* journalMark= */ 1);
+        assertThat(listAllAmendments()).containsExactly("unclosed 2-?");
+
+        fixture.applyRequests(PRIMARY, TestMessages.encodeJournalMark(2L << Integer.SIZE));
+        assertThat(listAllAmendments()).isEmpty();
+    }
+
+    @Test
+    void listsCurrentEpochOnceAfterAnyNumberOfPages() {
+        session.logOn(PRIMARY);
+        session.logOn(BACKUP);
+        fixture.applyCommands(TestMessages.encodeClientLost(BACKUP, 1));
+
+        for (int lateRunCount = 1; lateRunCount <= 70; lateRunCount++) {
+            sendLateReject(lateRunCount + 1, 0);
+            assertThat(listAllAmendments()).hasSize(lateRunCount + 2).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void listsAmendmentsOfSeveralPages() {
         session.logOn(PRIMARY);
         session.logOn(BACKUP);

@@ -10,8 +10,11 @@ import io.holdfast.protocol.sbe.LateRunEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.UnclosedEpochEncoder;
 import io.holdfast.protocol.sbe.UnsentRangeEncoder;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Each session's LateRun, UnsentRange and UnclosedEpoch records in the report store. Only the audit trail reads them. */
 public final class TrailAmendments {
@@ -40,6 +43,30 @@ public final class TrailAmendments {
             consumer.accept(locators.getElement(sessionId, index));
         }
         return endIndex == locators.getEndIndex(sessionId) ? 0 : FIRST_CURSOR + endIndex;
+    }
+
+    /**
+     * Returns an UnclosedEpoch for the current epoch if its gateway is lost, or has restarted and not yet committed its journal.
+     * It is not stored, because the gateway's return ends the doubt. The buffer is valid until the next amendment.
+     */
+    public Optional<DirectBuffer> findCurrentUnclosedEpoch(SessionTable table, int sessionId) {
+        // A restart without a trusted journal has stored its own UnclosedEpoch.
+        boolean awaitsRecords = table.version.isAtLeast(ClusterVersion.V4)
+                && table.mayHaveUncommittedRecords(sessionId)
+                && (table.isLoggedOn(sessionId)
+                        ? !table.isServed(sessionId)
+                        : !table.rows.getFlag(sessionId, SessionColumns.IS_UNTRUSTED));
+        if (!awaitsRecords) {
+            return Optional.empty();
+        }
+        int length = encodeUnclosedEpoch(
+                sessionId,
+                table.getEpoch(sessionId),
+                table.getOwnerClientId(sessionId),
+                table.getNextSeqNum(sessionId),
+                SessionNumbering.MAX_SEQ_NUM,
+                /* awaitsRecords= */ true);
+        return Optional.of(new UnsafeBuffer(buffer, 0, length));
     }
 
     /** The caller sets the other fields, and then calls {@link #storeAmendment}. */

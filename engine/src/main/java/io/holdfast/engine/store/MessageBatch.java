@@ -57,6 +57,13 @@ public final class MessageBatch {
         }
     }
 
+    /** Adds a copy of a message that is not in the store. */
+    public void addUnstoredMessage(DirectBuffer message) {
+        messages.putBytes(getOffset(messageCount), message, 0, message.capacity());
+        locators[messageCount] = Locator.packLocator(0, message.capacity());
+        isOnDisk[messageCount++] = false;
+    }
+
     void addStoredMessage(long locator, @Nullable FileExtent compactedFile) {
         locators[messageCount] = locator;
         compactedFiles[messageCount] = compactedFile;

@@ -91,7 +91,35 @@ class AuditAfterTakeoverTest {
                 "audit trail", () -> assertThat(messages).as("audit trail").isEqualTo(receivedMessages));
     }
 
+    @Test
+    void namesDoubtWhileLostGatewayStillHasTheSession() {
+        killPrimaryInOutage();
+
+        TestCluster.waitUntil("the gateway counts as lost", () -> runAudit().exitCode() != 0);
+        assertThat(runAudit().assertExitCode(1)).containsPattern("gateway-0 may have sent .* only its journal has");
+        runAudit("--cl-ord-id=ABSENT").assertExitCode(1);
+
+        cluster.startAllNodes();
+        TestCluster.waitUntil("the journal is committed", () -> runAudit().exitCode() == 0);
+        assertThat(readAudit()).startsWith(receivedMessages.toArray(String[]::new));
+    }
+
     private void moveToBackupInOutage(boolean isReset) {
+        killPrimaryInOutage();
+        TestCluster.waitUntil(
+                "the backup has committed its copy of the cancel",
+                () -> runAudit().output().contains("|150=4|"));
+        if (isReset) {
+            broker.logOnWithReset(cluster.getFixAddress(1));
+        } else {
+            broker.logOn(cluster.getFixAddress(1));
+        }
+        receiveUntil("150=4");
+        broker.close();
+        cluster.waitUntilLoggedOut(session);
+    }
+
+    private void killPrimaryInOutage() {
         String symbol = cluster.allocateSymbol();
         broker.logOn(cluster.getFixAddress(0));
         broker.sendMessage(Orders.formatBuy("X", symbol, 1, "5"));
@@ -110,20 +138,6 @@ class AuditAfterTakeoverTest {
         TestCluster.waitUntil(
                 "the matcher leads",
                 () -> cluster.getNodes().getStatus().findLeader().isPresent());
-        TestCluster.waitUntil(
-                "the backup has committed its copy of the cancel",
-                () -> runCommand(cluster, "audit", session.senderCompId())
-                        .assertExitCode(0)
-                        .lines()
-                        .anyMatch(line -> line.contains("|150=4|")));
-        if (isReset) {
-            broker.logOnWithReset(cluster.getFixAddress(1));
-        } else {
-            broker.logOn(cluster.getFixAddress(1));
-        }
-        receiveUntil("150=4");
-        broker.close();
-        cluster.waitUntilLoggedOut(session);
     }
 
     private void receiveUntil(String fields) {
