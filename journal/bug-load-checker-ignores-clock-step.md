@@ -1,4 +1,4 @@
-# `holdfast load` blamed the venue for a step of its own machine's clock
+# `holdfast load` did not show a step of its own machine's clock
 
 **Found by** a model that ran the load at the venue's size, with nine leader pauses, on 1d00a627.
 
@@ -19,11 +19,12 @@ shares with the matchers, every later report looks wrong by that step. **That su
 The audit at the end of such a run has about 295,000 answers. So the step would have come in the load's last fraction of a second,
 which is an unexplained coincidence.
 
-**Fix.** The generator measures the steps of its wall clock, prints them, and the checker adds them to its tolerance of 2 s.
-If the violation recurs, `generator.clockStepNs` tells whether the venue is at fault.
+**Change.** The generator measures the steps of its wall clock and prints them. The violation stays. If it recurs,
+`generator.clockStepNs` tells whether the venue is at fault.
 
-**Tests.** `ClockStepTest.acceptsAStepOfEveryClock` fails without it. The other two keep the check strict for a venue's own error.
-The run with libfaketime now passes.
+The first version also added the step to the checker's tolerance. The reviewing model refused that: it weakened the check for the whole run and in
+both directions, on an inferred cause.
 
-**Cost.** Recordings have format version 4, which an earlier release cannot read. In a run with a step, a TransactTime can be wrong
-by as much without a violation.
+**Tests.** `ClockStepTest`.
+
+**Cost.** Recordings have format version 4, which an earlier release cannot read.

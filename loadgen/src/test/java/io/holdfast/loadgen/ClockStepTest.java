@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** TransactTime may follow a step of the brokers' wall clock, and no other. */
+/** The result tells a step of the brokers' wall clock from one of only the venue's. Both fail the run. */
 class ClockStepTest {
     private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(12_260);
 
@@ -24,7 +24,7 @@ class ClockStepTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, -1})
-    void acceptsAStepOfEveryClock(int sign, @TempDir Path directory) throws IOException {
+    void reportsAStepOfEveryClock(int sign, @TempDir Path directory) throws IOException {
         run.simulator.getNodes().forEach(node -> node.shiftWallClock(sign * STEP_NS));
         Path file = directory.resolve("recording");
         RecordingFile.writeRecording(run.finishRecording(), file);
@@ -32,7 +32,7 @@ class ClockStepTest {
         LoadResult result = LoadResult.analyzeRecordings(
                 List.of(RecordingFile.readRecording(file, ChunkPool.createOnHeap())), CheckOptions.DEFAULT);
 
-        assertThat(result.check().examples()).isEmpty();
+        assertThat(result.check().violationCounts()).containsOnlyKeys(ViolationKind.WRONG_TRANSACT_TIME);
         assertThat(result.generator().clockStepNs()).isEqualTo(STEP_NS);
     }
 
@@ -44,13 +44,5 @@ class ClockStepTest {
 
         assertThat(result.check().violationCounts()).containsOnlyKeys(ViolationKind.WRONG_TRANSACT_TIME);
         assertThat(result.generator().clockStepNs()).isZero();
-    }
-
-    @Test
-    void reportsAnErrorBeyondTheStep() {
-        run.simulator.getNodes().forEach(node -> node.shiftWallClock(STEP_NS));
-        run.venueNode.shiftWallClock(TimeUnit.SECONDS.toNanos(3));
-
-        assertThat(run.finishRun().check().violationCounts()).containsOnlyKeys(ViolationKind.WRONG_TRANSACT_TIME);
     }
 }

@@ -35,12 +35,6 @@ public record CheckOptions(
                 VenueRules.UNKNOWN);
     }
 
-    /** A recording has monotonic times, so a step of the brokers' wall clock adds to every difference from the venue's. */
-    CheckOptions withClockStep(long clockStepNs) {
-        return new CheckOptions(
-                responseTimeout, gateways, events, closeEpochNs, maxClockError.plusNanos(clockStepNs), rules);
-    }
-
     public CheckOptions withRules(VenueRules newRules) {
         return new CheckOptions(responseTimeout, gateways, events, closeEpochNs, maxClockError, newRules);
     }

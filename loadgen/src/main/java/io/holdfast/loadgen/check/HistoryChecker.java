@@ -45,10 +45,7 @@ public final class HistoryChecker {
                 countDistinctSessions() >= recordings.getFirst().venueSessionCount();
         List<CheckedSession> sessions = new ArrayList<>();
         for (Recording recording : recordings) {
-            CheckOptions recordingOptions =
-                    options.withClockStep(recording.generator().clockStepNs());
-            sessions.addAll(
-                    mapAll(recording.sessions(), history -> new CheckedSession(history, recording, recordingOptions)));
+            sessions.addAll(mapAll(recording.sessions(), history -> new CheckedSession(history, recording, options)));
         }
         Findings findings = new Findings("all sessions");
         sessions.forEach(session -> findings.addAll(session.getFindings()));

@@ -92,7 +92,7 @@ public final class ResultFormatter {
             addLine(
                     lines,
                     "clock",
-                    "this machine's wall clock stepped by %.3f s, which the checks allow for",
+                    "this machine's wall clock stepped by %.3f s, which makes later TransactTimes look wrong by as much",
                     generator.clockStepNs() / 1e9);
         }
         addLine(
