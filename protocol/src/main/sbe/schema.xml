@@ -127,7 +127,6 @@
       <validValue name="STORAGE_EXHAUSTED" sinceVersion="3" description="Never stored.">3</validValue>
       <validValue name="OUTCOME_UNKNOWN" sinceVersion="4"
                   description="A change of a subscription that a matcher may have seen.">4</validValue>
-      <validValue name="CANCEL_FIELDS_LIMIT" sinceVersion="4" description="Never stored.">5</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">
@@ -794,10 +793,6 @@
            description="Refused cancels and replaces beyond a restricted firm's reserve are not stored"/>
     <field name="maxBacklogBytes" id="4" type="int64" sinceVersion="4"
            description="The uncommitted records of one gateway for which the budgets have room, or 0 for no limit"/>
-    <field name="keepsCancelFields" id="5" type="Flag" sinceVersion="4"
-           description="The disks have room for a cancel of every resting order with the longest fields"/>
-    <field name="maxCancelFieldBytes" id="6" type="int64" sinceVersion="4"
-           description="Otherwise, the room for the own fields of restricted firms' cancels at one gateway"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
   </sbe:message>

@@ -82,6 +82,11 @@ public final class SessionQueries {
                 + LOCAL_MESSAGE_BYTES * getState().runs.countRuns(sessionId);
     }
 
+    /** Includes the orders of a bulk cancel until they are reported. */
+    public int getRestingOrderCount(int sessionId) {
+        return getState().matching.getRestingOrderCount(sessionId);
+    }
+
     /** Tells whether a mass status or SecurityList request of the session is queued or being answered. */
     public boolean hasStatusJobs(int sessionId) {
         return getState().matching.hasStatusJobs(sessionId);

@@ -98,11 +98,6 @@ public final class VenueQueries {
         return getState().matching.getStorageQuota();
     }
 
-    /** Returns about how many bytes of routing and regulatory fields the open orders have. */
-    public long estimateOpenAttributeBytes() {
-        return getState().matching.estimateOpenAttributeBytes();
-    }
-
     /** Returns the disk space that purged reports take until their segments are compacted. */
     public long getPurgedStoreBytes() {
         return getState().store.getPurgedBytes();

@@ -41,7 +41,7 @@ class StorageLimitScenarioTest {
 
     @Test
     void endsMassStatusAnswersOnceTheirFirmIsRestricted() {
-        venue.exchangeMessages(heavy, 100_000, index -> addRoutingField(formatOrder("A" + index)));
+        venue.exchangeMessages(heavy, 50_000, index -> addRoutingField(formatOrder("A" + index)));
         assertThat(isRestricted()).isFalse();
 
         sendRequests(heavy, 3, index -> "AF|584=R" + index + "|585=7");
@@ -152,22 +152,19 @@ class StorageLimitScenarioTest {
 
         for (int count = 0; count < orderCount; count += 10 * BATCH_SIZE) {
             int firstIndex = count;
+            int cancelCount = Math.min(10 * BATCH_SIZE, orderCount - count);
             sendRequests(
                     heavy,
-                    10 * BATCH_SIZE,
+                    cancelCount,
                     index -> formatCancel("C" + (firstIndex + index), "A" + (firstIndex + index))
                             + (hasCancelParties ? LONG_PARTIES : ""));
-            List<String> responses = venue.receiveMessages(heavy, 10 * BATCH_SIZE);
+            List<String> responses = venue.receiveMessages(heavy, cancelCount);
             if (hasCancelParties) {
                 assertThat(responses.stream()
-                                .filter(response -> !response.contains(
-                                        response.contains("|150=4|") ? LONG_PARTIES : "send a mass cancel"))
+                                .filter(response -> !response.contains("|150=4|") || !response.contains(LONG_PARTIES))
                                 .limit(1))
                         .isEmpty();
             }
-        }
-        if (hasCancelParties) {
-            heavy.sendMessage("q", "11=REST|530=7");
         }
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
@@ -354,21 +351,19 @@ class StorageLimitScenarioTest {
     }
 
     @Test
-    void appliesACancelWithLongFieldsBeyondTheirReserve() {
-        exhaustCancelFieldReserve();
+    void appliesACancelWithLongFieldsAfterThousandsOfThem() {
+        floodWithLongCancels();
 
         String answer = venue.exchangeMessage(heavy, formatCancel("C0", "A0") + LONG_PARTIES);
 
-        KnownIssue.expectFailure(
-                "fields over 32 bytes", () -> assertThat(answer).contains("|150=4|"));
-        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0"))).contains("|150=4|");
+        assertThat(answer).contains("|150=4|", LONG_PARTIES);
     }
 
     @Test
-    void refusesNoResendOfAnAppliedCancelBeyondTheFieldReserve() {
+    void refusesNoResendOfAnAppliedCancelWithLongFields() {
         ScriptedBroker moving = venue.logOn(2, 1);
         venue.exchangeMessage(moving, formatOrder("M"));
-        exhaustCancelFieldReserve();
+        floodWithLongCancels();
         GatewayMember origin = venue.cluster.gateways.getLast();
         venue.cluster.matchers.forEach(matcher -> venue.simulator.getNetwork().partition(matcher.node, origin.node));
         String cancel = formatCancel("C", "M") + LONG_PARTIES;
@@ -391,7 +386,7 @@ class StorageLimitScenarioTest {
     @Test
     void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
         ScriptedBroker other = venue.logOn(1);
-        venue.exchangeMessages(other, 80_000, index -> formatOrder("A" + index));
+        venue.exchangeMessages(other, 30_000, index -> formatOrder("A" + index));
         floodUntilRestricted();
         venue.simulator.runFor(SECOND_NS);
         venue.logOut(heavy);
@@ -556,8 +551,8 @@ class StorageLimitScenarioTest {
         }
     }
 
-    /** Uses up the firm's room for the own fields of cancels at gateway 0. The order A0 stays open. */
-    private void exhaustCancelFieldReserve() {
+    /** Reaches the critical level, and sends cancels whose own fields take 2% of the budget. The order A0 stays open. */
+    private void floodWithLongCancels() {
         venue.exchangeMessages(heavy, 15_000, index -> formatOrder("A" + index));
         floodUntilRefusalsAreUnstored();
         venue.exchangeMessages(heavy, 3000, index -> formatCancel(allocateId(), "A" + (index + 1)) + LONG_PARTIES);

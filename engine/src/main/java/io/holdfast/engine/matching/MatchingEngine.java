@@ -420,6 +420,11 @@ public final class MatchingEngine {
     }
 
     /** Includes the orders of a bulk cancel until they are reported. */
+    public int getRestingOrderCount(int sessionId) {
+        return state.sessionOrders.getOrderCount(sessionId);
+    }
+
+    /** Includes the orders of a bulk cancel until they are reported. */
     public boolean hasRestingOrders(int sessionId) {
         return state.sessionOrders.getOrderCount(sessionId) != 0;
     }
@@ -427,11 +432,6 @@ public final class MatchingEngine {
     /** Returns about how much memory the session's orders and ClOrdIDs take. */
     public long getSessionBytes(int sessionId) {
         return state.clOrdIds.getSessionBytes(sessionId);
-    }
-
-    /** See {@link OpenOrderSampler#estimateAttributeBytes}. */
-    public long estimateOpenAttributeBytes() {
-        return new OpenOrderSampler(state.orders).estimateAttributeBytes();
     }
 
     public StorageQuota getStorageQuota() {

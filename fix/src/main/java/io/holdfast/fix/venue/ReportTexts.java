@@ -64,7 +64,6 @@ final class ReportTexts {
         return switch (reason) {
             case THROTTLED -> getText(Reason.THROTTLED);
             case STORAGE_EXHAUSTED -> "The venue is at its storage limit; cancels still work";
-            case CANCEL_FIELDS_LIMIT -> "At storage limit; fields over 32 bytes; send a mass cancel";
             case OUTCOME_UNKNOWN -> "Matching engine unavailable; the request may still take effect";
             case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
             default -> "Matching engine unavailable; the request was not executed";

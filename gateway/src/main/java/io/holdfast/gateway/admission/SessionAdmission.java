@@ -13,9 +13,6 @@ public final class SessionAdmission {
     /** How many cancels may be read without credit before one of them has succeeded. */
     private static final int MAX_UNCONFIRMED_CANCEL_COUNT = 256;
 
-    /** The budgets have room for this much of the own fields of each resting order's cancel. */
-    private static final int RESERVED_CANCEL_FIELD_BYTES = 32;
-
     private static final int BYTES_PER_REPORT = 256;
     private static final long SECOND_NS = 1_000_000_000L;
 
@@ -191,16 +188,6 @@ public final class SessionAdmission {
     /** Tells whether the session's cancels may take only the storage that the budgets reserve for their orders. */
     public boolean isStorageUsedUp(long nowNs) {
         return venue.isCritical() && isRestricted(nowNs) && !firm.hasReserve();
-    }
-
-    public boolean mustReserveCancelFields(long nowNs) {
-        return !venue.keepsCancelFields && isStorageUsedUp(nowNs);
-    }
-
-    /** Tells whether the disks have room for a cancel's own routing and regulatory fields of {@code fieldBytes}. */
-    public boolean tryReserveCancelFields(int fieldBytes) {
-        return fieldBytes <= RESERVED_CANCEL_FIELD_BYTES
-                || venue.cancelFieldBytes.tryReserve(firm, fieldBytes - RESERVED_CANCEL_FIELD_BYTES);
     }
 
     /** Tells whether an answer that changes no order may be stored. */

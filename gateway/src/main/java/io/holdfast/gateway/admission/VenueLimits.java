@@ -15,9 +15,6 @@ public final class VenueLimits {
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
-    boolean keepsCancelFields;
-
-    final SharedReserve cancelFieldBytes = new SharedReserve();
     private boolean isExhausted;
     private boolean isCritical;
     private long maxBacklogBytes = Long.MAX_VALUE;
@@ -46,13 +43,8 @@ public final class VenueLimits {
         reserveUseCount = isExhausted && nowNs < expiryNs ? reserveUseCount : 0;
         expiryNs = nowNs + VALIDITY_NS;
         isExhausted = state.exhausted() == Flag.TRUE;
-        keepsCancelFields = state.keepsCancelFields() == Flag.TRUE;
         isCritical = state.critical() == Flag.TRUE;
         maxBacklogBytes = state.maxBacklogBytes() > 0 ? state.maxBacklogBytes() : Long.MAX_VALUE;
-        cancelFieldBytes.setCapacity(state.maxCancelFieldBytes());
-        if (!isCritical()) {
-            cancelFieldBytes.clearUsage();
-        }
         byte[] bitmap = new byte[state.restrictedSessionsLength()];
         state.getRestrictedSessions(bitmap, 0, bitmap.length);
         restrictedSessions = BitSet.valueOf(bitmap);

@@ -14,8 +14,6 @@ import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -150,23 +148,6 @@ final class OrderFlow {
                 && queue.getBuffer()
                                 .getByte(offset + Messages.HEADER_LENGTH + OrderRequestEncoder.refusalEncodingOffset())
                         == Reason.NONE.value();
-    }
-
-    /** Returns the stored length of the request's routing and regulatory fields, or 0 if it cannot be represented. */
-    int measureAttributes(FixMessage message) {
-        int offset = queue.reserveRequest();
-        if (translator.translate(
-                        message, entry.getSessionId(), grant.sessionEpoch(), Reason.NONE, queue.getBuffer(), offset)
-                < 0) {
-            return 0;
-        }
-        OrderRequestDecoder request =
-                new OrderRequestDecoder().wrapAndApplyHeader(queue.getBuffer(), offset, new MessageHeaderDecoder());
-        request.skipClOrdId();
-        request.skipOrigClOrdId();
-        request.skipSymbol();
-        request.skipAccount();
-        return request.attributesLength();
     }
 
     /** Takes note of an unstored answer. Returns false if it is a repeat, or belongs to an earlier connection. */
@@ -351,12 +332,7 @@ final class OrderFlow {
 
     /** Tells whether the oldest request is a resend whose outcome the broker already has. */
     boolean isHeadAnswered() {
-        return isAnsweredResend(queue.getHeadSeqNum());
-    }
-
-    /** Tells whether {@code seqNum} lies in the Logon's gap, and the held copy of its request was answered. */
-    boolean isAnsweredResend(long seqNum) {
-        int gapIndex = findGapIndex(seqNum);
+        int gapIndex = findGapIndex(queue.getHeadSeqNum());
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
     }
 

@@ -79,11 +79,6 @@ record RequestGate(
     /** {@code refusal}, which may be NONE, applies only to a cancel that has no live order. */
     private @Nullable Reason limitCancel(FixMessage message, Reason refusal) {
         boolean mayCancel = mayCancelOrder(message);
-        if (mayCancel && !tryReserveFields(message)) {
-            rejects.encodeRequestReject(message, BusinessRejectReason.CANCEL_FIELDS_LIMIT, clock.getEpochNs());
-            outbound.sendUnstoredMessage(rejects.getBuffer());
-            return null;
-        }
         boolean isUnstored = refusal == Reason.STORAGE_BUDGET && !tryStoreCancel(message, mayCancel);
         if (refusal == Reason.THROTTLED) {
             metrics.throttledRequests.increment();
@@ -98,14 +93,6 @@ record RequestGate(
             addUnansweredId(message);
         }
         return (isUnstored || (refusal == Reason.THROTTLED && !mayCancel)) ? refusal : Reason.NONE;
-    }
-
-    private boolean tryReserveFields(FixMessage cancel) {
-        SessionAdmission admission = entry.getAdmission();
-        return cancel.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST
-                || !admission.mustReserveCancelFields(clock.getNowNs())
-                || flow.isAnsweredResend(cancel.getLong(Tags.MSG_SEQ_NUM))
-                || admission.tryReserveCancelFields(flow.measureAttributes(cancel));
     }
 
     private boolean tryStoreCancel(FixMessage message, boolean mayCancel) {

@@ -120,8 +120,9 @@ public final class BudgetMonitor {
                         engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
                         engine.getVenue().estimateImageBytes(),
                         logSizes)
-                .addDiskBytes(archiveBytes.getAsLong() + engine.getVenue().estimateOpenAttributeBytes());
+                .addDiskBytes(archiveBytes.getAsLong());
         StorageSize budget = members.findMajorityBudget(usage);
+        usage = usage.addDiskBytes(-budget.computeUncountedFieldBytes(counters.restingOrderCount()));
         updateRestrictedSessions(budget);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
         if (!replica.isLeader() || !engine.isVersionServed()) {
@@ -131,12 +132,7 @@ public final class BudgetMonitor {
         int gatewayCount =
                 configuredGateways.mergeWith(engine.getSessions().getGateways()).countMembers();
         publisher.broadcastRestrictions(
-                restrictedSessions,
-                usedFraction,
-                usage.computeMaxBacklogBytes(budget, gatewayCount),
-                budget.hasRoomForCancelFields(counters.restingOrderCount()),
-                budget.computeMaxCancelFieldBytes(gatewayCount),
-                nowNs);
+                restrictedSessions, usedFraction, usage.computeMaxBacklogBytes(budget, gatewayCount), nowNs);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }
@@ -149,7 +145,9 @@ public final class BudgetMonitor {
         // The disk holds two images of the memory.
         restrictFirms(
                 usage.computeDiskFractionOf(budget),
-                id -> sessions.estimateStoreBytes(id) + 2 * sessions.estimateMemoryBytes(id),
+                id -> sessions.estimateStoreBytes(id)
+                        + 2 * sessions.estimateMemoryBytes(id)
+                        + sessions.getRestingOrderCount(id) * StorageSize.CANCEL_REPORT_BYTES,
                 engine.getVenue()::getPurgedStoreBytes);
         if (wasEmpty && !restrictedSessions.isEmpty()) {
             LOG.warn("the majority's storage budget is nearly used up: new orders of the heaviest firms are refused");

@@ -71,13 +71,7 @@ final class QuotaPublisher {
         });
     }
 
-    void broadcastRestrictions(
-            BitSet restrictedSessions,
-            double usedFraction,
-            long maxBacklogBytes,
-            boolean keepsCancelFields,
-            long maxCancelFieldBytes,
-            long nowNs) {
+    void broadcastRestrictions(BitSet restrictedSessions, double usedFraction, long maxBacklogBytes, long nowNs) {
         if (restrictedSessions.isEmpty() && nowNs < nextIdleBroadcastNs) {
             return;
         }
@@ -88,8 +82,6 @@ final class QuotaPublisher {
                 .exhausted(Messages.toFlag(usedFraction >= FairShare.EXHAUSTED_FRACTION))
                 .critical(Messages.toFlag(usedFraction >= FairShare.CRITICAL_FRACTION))
                 .maxBacklogBytes(maxBacklogBytes)
-                .keepsCancelFields(Messages.toFlag(keepsCancelFields))
-                .maxCancelFieldBytes(maxCancelFieldBytes)
                 .putRestrictedSessions(bitmap, 0, bitmap.length)
                 .limit();
         gateways.onMessage(buffer, 0, length);

@@ -9,9 +9,10 @@ import io.holdfast.protocol.Messages;
 record StorageSize(long memoryBytes, long diskBytes) {
     static final StorageSize UNLIMITED = new StorageSize(Long.MAX_VALUE, Long.MAX_VALUE);
 
-    // What the cancel of one resting order adds: a ClOrdID with its index entries, and a report.
+    // What the cancel of one resting order adds: a ClOrdID with its index entries, and a report. A cancel may
+    // neither be refused nor lose its routing and regulatory fields, so the report has room for the longest ones.
     private static final long CANCEL_MEMORY_BYTES = 64;
-    private static final long CANCEL_REPORT_BYTES = 176;
+    static final long CANCEL_REPORT_BYTES = 176 + Messages.MAX_ATTRIBUTES_LENGTH;
 
     /** A byte of a gateway's records takes up to this many of disk, with its outcome and the log, and the inverse of memory. */
     private static final int BACKLOG_FACTOR = 3;
@@ -54,14 +55,10 @@ record StorageSize(long memoryBytes, long diskBytes) {
         return Math.max(MIN_BACKLOG_BYTES, (long) (backlogBytes / Math.max(1, gatewayCount)));
     }
 
-    /** Tells whether this budget has room for a cancel of each resting order with the longest fields of its own. */
-    boolean hasRoomForCancelFields(long restingOrderCount) {
-        return restingOrderCount * Messages.MAX_ATTRIBUTES_LENGTH <= diskBytes * CANCEL_FIELDS_FRACTION;
-    }
-
-    /** Returns one gateway's part of this budget's room for the own fields of cancels. */
-    long computeMaxCancelFieldBytes(int gatewayCount) {
-        return Math.max(1, (long) (diskBytes * CANCEL_FIELDS_FRACTION / Math.max(1, gatewayCount)));
+    /** Returns how much of the room for the fields of cancels lies above this budget's exhausted level, and so is no usage. */
+    long computeUncountedFieldBytes(long restingOrderCount) {
+        return Math.min(
+                restingOrderCount * Messages.MAX_ATTRIBUTES_LENGTH, (long) (diskBytes * CANCEL_FIELDS_FRACTION));
     }
 
     double computeMemoryFractionOf(StorageSize budget) {
