@@ -19,15 +19,11 @@ Refusals are stored up to 85% of a budget. From there, beyond the firm's reserve
   [futile mass cancel](bug-mass-cancel-executes-twice.md). A first version refused those at the gateway. A model that tested outages showed three ways in which valid
   cancels then got 380=0.
 
-A cancel's own fields take up to 1,280 bytes, and are unknown when its order is accepted. So either every order reserves that much, or
-some cancels are refused or lose them. The reserve would be 2.6 GB for 2 million orders, which takes a
-[long day](snapshot-compression.md) from 12.9 to 15.5 of 16 GB, where every firm is refused. So cancels keep their fields while that
-worst case is at most 4% of the disk budget, and otherwise [share those 4%](bug-cancels-exceed-their-reserve.md) and are refused beyond them.
+Each resting order [reserves room](bug-live-cancel-refused-for-fields.md) for its cancel's own fields.
 
 **Test.** `StorageLimitScenarioTest.boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime`, with seeded random requests.
 `resendsEveryAnswerOfARestrictedFirm`, `recoversTheAnswerOfARestrictedFirmAfterADisconnect` and
-`resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` show what remains, and are expected to fail. So is
-`appliesACancelWithLongFieldsBeyondTheirReserve`.
+`resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` show what remains, and are expected to fail.
 
 **Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, and an
 unstored outcome is lost if its connection ends first.

@@ -7,12 +7,9 @@ had no room left for such fields, the broker got the 150=4, and then a BusinessM
 
 **Cause.** The gateway applied the limit without asking whether the matchers had answered that MsgSeqNum.
 
-**Fix.** Such a resend passes, and the matchers ignore it as a repeat. Exempting every cancel with 43=Y was rejected: a broker
-chooses that flag and its gap, so nothing would bound the storage.
+**Fix.** At first, such a resend passed if the Logon had shown its answer, which left the case of an unreachable copy.
+The limit [is now gone](bug-live-cancel-refused-for-fields.md).
 
-**What remains.** If no copy was reachable at the Logon, the backup cannot tell the resend from a first arrival. It can refuse
-it, and the copy is applied when its node returns. This is from reading, and ends with the refusal itself, which is a known issue.
-
-**Test.** `StorageLimitScenarioTest.refusesNoResendOfAnAppliedCancelBeyondTheFieldReserve`.
+**Test.** `StorageLimitScenarioTest.refusesNoResendOfAnAppliedCancelWithLongFields`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ A model that read the manual listed 15 such limits. Another compared them with t
 | 1 | An order in doubt gets only a notice within 2 s | | | A refusal could be false. |
 | 2 | Responses can take over 2 s | [A cold gateway's refusals](bug-104-cold-gateway-refuses-orders.md); the delay after [one sweep](bug-106-slowly-read-session-is-late.md) | A firm above its fair share | Overload, a cold gateway and packet loss: a gateway answers only what reaches it, at the speed of its CPU. |
 | 3 | No notice, or a wrong one | [With any matcher in reach](bug-067-no-notice-for-unloaded-order.md), an order is fetched. Notices for [the previous day](bug-063-notice-of-previous-day.md) and [a PossResend](bug-064-notice-of-possible-resend.md) are right. | No reachable matcher knows the order; [a ClOrdID used twice](bug-066-notice-of-another-order.md) | |
-| 4 | A restricted firm's cancels wait, and its refusals fill the disks | [Both](bug-033-refusals-fill-the-disks.md) | The fix's unstored answers, and its refusal of cancels with long fields | |
+| 4 | A restricted firm's cancels wait, and its refusals fill the disks | [Both](bug-033-refusals-fill-the-disks.md) | The fix's unstored answers | |
 | 5 | A bare majority needs an operator or every gateway | | | It cannot tell an old disk from a current one. [A first start](bug-022-one-old-disk.md) now waits too. |
 | 6 | A restored gateway image reuses numbers | [An image from within an outage](bug-068-restored-gateway-image.md) | An image from its start; repeats without 97=Y after a later one | |
 | 7 | A held cancel is lost with its disks | It gets [a copy on any node in reach](bug-020-held-cancel-without-a-copy.md). | No node was in reach | Every disk with a copy is lost: without a majority it cannot be committed. |
