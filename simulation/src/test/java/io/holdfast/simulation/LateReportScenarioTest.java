@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 class LateReportScenarioTest {
     private static final long RESPONSE_TIMEOUT_NS = 2 * SECOND_NS;
 
+    private static final int MIN_SEQUENCE_LEASE = 1024;
     private static final long STEP_NS = 300 * MILLISECOND_NS;
     /** Their reports exceed the 128 KiB of output at which a gateway pauses a session's reports. */
     private static final int BACKLOG_ORDER_COUNT = 1000;
@@ -43,8 +44,12 @@ class LateReportScenarioTest {
 
     @BeforeEach
     void startCluster() {
+        startCluster(MatcherSettings.DEFAULT);
+    }
+
+    private void startCluster(MatcherSettings settings) {
         MatcherConfig relayConfig = new MatcherConfig(ClusterConfig.LOOPBACK_HOST, 99, 0);
-        ClusterConfig config = ClusterPlan.createConfig(1, 1, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+        ClusterConfig config = ClusterPlan.createConfig(1, 1, settings, GatewaySettings.DEFAULT)
                 .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1));
         ClusterConfig gatewayConfig = new ClusterConfig(
                 config.clusterId(),
@@ -77,6 +82,29 @@ class LateReportScenarioTest {
 
         assertThat(matcher.getGauge("resting_orders")).isZero();
         assertThat(broker.listMessages("11=mass")).singleElement().asString().contains("|150=6|");
+    }
+
+    @Test
+    void keepsTheSessionIfItsLateRequestsOutnumberTheLease() {
+        MatcherSettings defaults = MatcherSettings.DEFAULT;
+        startCluster(new MatcherSettings(
+                MIN_SEQUENCE_LEASE,
+                defaults.gatewayLostTimeout(),
+                defaults.minFailureTimeout(),
+                defaults.snapshotThresholdBytes(),
+                defaults.tradingDay(),
+                defaults.storage()));
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+
+        for (int count = 0; count < 3 * MIN_SEQUENCE_LEASE; count++) {
+            broker.queueMessage("H", "11=UNKNOWN|55=SYM0|54=1");
+        }
+        broker.flushOutput();
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        assertThat(broker.listMessages("380=4").size()).isEqualTo(3 * MIN_SEQUENCE_LEASE);
+        broker.sendMessage("1", "112=CONNECTED");
+        waitUntil(() -> !broker.listMessages("112=CONNECTED").isEmpty());
     }
 
     @Test

@@ -82,7 +82,7 @@ final class LateResponder {
             refuseLateMassQueries(flow, outbound, output);
         }
         RequestQueue queue = flow.getQueue();
-        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && !records.isFull(); count++) {
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && canRespond(output); count++) {
             wrapHead(queue, orders);
             if (hasUnstoredAnswer() && !isCancel()) {
                 if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
@@ -117,11 +117,17 @@ final class LateResponder {
         }
     }
 
+    /** With a leader, the commit of earlier responses frees the lease, so a burst must not exhaust it. */
+    private boolean canRespond(SessionOutput output) {
+        return !records.isFull()
+                && (client.getLeaderLink() == null || output.hasLeaseCapacity(client.getSequenceLease()));
+    }
+
     private void refuseLateMassQueries(OrderFlow flow, OutboundSequence outbound, SessionOutput output) {
         if (outbound.hasSentLogout() || (client.getLeaderLink() != null && output.isBrokerBehind(clock.getNowNs()))) {
             flow.restartMassQueryTimeout();
         }
-        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isMassQueryDue() && !records.isFull(); count++) {
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isMassQueryDue() && canRespond(output); count++) {
             requestBytes.wrap(flow.removeOldestMassQuery());
             request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
             sendLateMessage(flow, outbound, rejects.getBuffer(), encodeLateReject(/* isTransmitted= */ true));

@@ -47,7 +47,12 @@ final class SessionOutput {
                 && !resender.isFull()
                 && !records.isFull()
                 && queue.isBacklogBelow(MAX_INPUT_BACKLOG_BYTES)
-                && sequenceLease - outbound.getUncommittedLocalCount() > sequenceLease / LEASE_RESERVE_DIVISOR;
+                && hasLeaseCapacity(sequenceLease);
+    }
+
+    /** Tells whether one more response leaves the part of the lease that is kept for session messages. */
+    boolean hasLeaseCapacity(long sequenceLease) {
+        return sequenceLease - outbound.getUncommittedLocalCount() > sequenceLease / LEASE_RESERVE_DIVISOR;
     }
 
     boolean isNextReport(long reportIndex) {
