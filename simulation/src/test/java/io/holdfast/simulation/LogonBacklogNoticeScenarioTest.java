@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An outage starts at the reply to a Logon with 141=Y. Expiry reports are undelivered, and then a fill of 1 on order X. */
@@ -23,6 +24,13 @@ class LogonBacklogNoticeScenarioTest {
         broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
         venue.runForMs(2000);
         assertThat(broker.listMessages("14=1")).isEmpty();
+        KnownIssue.expectFailure(
+                "the notice",
+                () -> assertThat(broker.listMessages("150=6"))
+                        .as("the notice")
+                        .singleElement()
+                        .asString()
+                        .contains("|11=C|", "|37=1|", "|14=0|"));
 
         venue.endFaults();
         venue.runForMs(3000);

@@ -254,10 +254,34 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         broker.sendMessage("F", "11=C|41=K" + BUY);
         simulator.runFor(2 * SECOND_NS);
         assertThat(broker.listMessages("11=C")).noneMatch(message -> message.contains("|37=1|"));
+        KnownIssue.expectFailure("the notice", () -> assertNotice("C", "41=K"));
 
         endOutage();
 
         assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+        assertLastMessage("11=C", "35=9|37=NONE");
+    }
+
+    @Test
+    void respondsToTheCancelOfARefusedReplaceDuringTheLoad() {
+        logOnAndStopLoading();
+        refuseReplace("K", "X");
+
+        broker.sendMessage("F", "11=C|41=K" + BUY);
+        simulator.runFor(2 * SECOND_NS);
+
+        KnownIssue.expectFailure("the notice", () -> assertNotice("C", "37=1"));
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=C", "150=4|37=1");
+    }
+
+    private void assertNotice(String clOrdId, String expectedField) {
+        assertThat(broker.listMessages("11=" + clOrdId))
+                .as("the notice")
+                .singleElement()
+                .asString()
+                .contains("|150=6|", "|" + expectedField + "|");
     }
 
     @Test
