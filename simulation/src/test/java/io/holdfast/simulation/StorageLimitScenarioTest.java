@@ -302,7 +302,43 @@ class StorageLimitScenarioTest {
 
         String answer = venue.exchangeMessages(heavy, 2, replaces::get).getLast();
 
+        assertThat(answer).contains("|150=5|", "|39=2|");
+    }
+
+    @Test
+    void acceptsAnEndingReplaceThatCrossesItsFill() {
+        fillOrderPartlyAndFlood();
+
+        assertThat(exchangeReplaceAcrossFill()).contains("|150=5|", "|39=2|", "|38=7|");
+    }
+
+    @Test
+    void acceptsAnEndingReplaceThatCrossesItsFillAfterAThousandRefusedReductions() {
+        fillOrderPartlyAndFlood();
+        venue.exchangeMessages(
+                heavy, 1000, _ -> formatReplace(allocateId(), "A0").replace("38=20", "38=9"));
+
+        String answer = exchangeReplaceAcrossFill();
+
         KnownIssue.expectFailure("storage limit", () -> assertThat(answer).contains("|150=5|"));
+        assertThat(venue.exchangeMessage(heavy, formatReplace("AGAIN", "A0").replace("38=20", "38=7")))
+                .contains("|150=5|", "|39=2|");
+    }
+
+    /** Fills 3 more of A0, and returns the answer to a replace to that CumQty which the gateway reads before the fill's report. */
+    private String exchangeReplaceAcrossFill() {
+        ScriptedBroker seller = venue.logOn(3, 1);
+        venue.cluster.matchers.forEach(matcher -> venue.simulator
+                .getNetwork()
+                .setLinkConditions(
+                        matcher.node,
+                        venue.cluster.gateways.getFirst().node,
+                        LinkConditions.IDEAL.withDelayNs(20 * MILLISECOND_NS)));
+        seller.sendMessage("D", "11=CROSSING|55=SYM0|54=2|38=3|40=2|44=5");
+        venue.simulator.runFor(10 * MILLISECOND_NS);
+        assertThat(heavy.listMessages("150=F")).isEmpty();
+        sendRequests(heavy, 1, _ -> formatReplace("END", "A0").replace("38=20", "38=7"));
+        return venue.receiveMessages(heavy, 2).getLast();
     }
 
     @Test

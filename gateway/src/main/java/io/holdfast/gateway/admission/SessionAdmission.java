@@ -31,6 +31,7 @@ public final class SessionAdmission {
     private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
     private final RequestAllowance allowance = new RequestAllowance();
     private final RequestAllowance endingReplaces = new RequestAllowance();
+    private final RequestAllowance reducingReplaces = new RequestAllowance();
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
     private long inputDelayNs;
@@ -71,6 +72,11 @@ public final class SessionAdmission {
     /** Tells whether a replace that ends its order may be stored at the critical storage level. */
     public boolean tryAdmitEndingReplace() {
         return endingReplaces.tryAdmitRequest();
+    }
+
+    /** The same for a replace that lowers its order's quantity, and so ends it if an unreported fill has reached that. */
+    public boolean tryAdmitReducingReplace() {
+        return reducingReplaces.tryAdmitRequest();
     }
 
     public boolean canCancelWithoutCredit() {
@@ -164,6 +170,7 @@ public final class SessionAdmission {
         }
         firm.restoreReserve();
         endingReplaces.restoreAllowance();
+        reducingReplaces.restoreAllowance();
         allowance.restoreAllowance();
         return Reason.NONE;
     }

@@ -135,16 +135,17 @@ record RequestGate(
                     ? Reason.STORAGE_REJECTED
                     : sendReject(message, refusal, false);
         }
-        if (!admission.isStorageCritical()
-                || client.getActiveVersion() < ClusterVersion.V4
-                || (mayEndOrder(message) && admission.tryAdmitEndingReplace())) {
+        if (!admission.isStorageCritical() || client.getActiveVersion() < ClusterVersion.V4) {
             return refusal;
         }
-        if (mayCancelOrder(message)) {
+        boolean mayCancel = mayCancelOrder(message);
+        boolean isAdmitted = (mayEndOrder(message) && admission.tryAdmitEndingReplace())
+                || (getQuantity(message) < findMaxOrderQuantity(message) && admission.tryAdmitReducingReplace());
+        if (mayCancel) {
             addUnansweredId(message);
         }
-        // The matchers must still record that the ClOrdID leads to the order.
-        return Reason.STORAGE_REJECTED;
+        // Even without an answer to store, the matchers must record that the ClOrdID leads to the order.
+        return isAdmitted ? refusal : Reason.STORAGE_REJECTED;
     }
 
     private @Nullable Reason sendReject(FixMessage message, Reason refusal, boolean isStored) {
@@ -183,11 +184,31 @@ record RequestGate(
         OrderState order = new OrderState();
         return orders.getCache().findOrder(computeKey(replace, Tags.ORIG_CL_ORD_ID), order)
                 && order.leavesQuantity > 0
-                && Math.max(1, replace.getQuantity(Tags.ORDER_QTY)) <= order.cumulativeQuantity;
+                && getQuantity(replace) <= order.cumulativeQuantity;
+    }
+
+    private static long getQuantity(FixMessage replace) {
+        return Math.max(1, replace.getQuantity(Tags.ORDER_QTY));
+    }
+
+    /** Returns an upper bound of the quantity of the open order that OrigClOrdID leads to, or 0 if none is known. */
+    private long findMaxOrderQuantity(FixMessage message) {
+        if (message.getLength(Tags.ORIG_CL_ORD_ID) == 0) {
+            return 0;
+        }
+        long key = computeKey(message, Tags.ORIG_CL_ORD_ID);
+        OrderState order = new OrderState();
+        return orders.getCache().findOrder(key, order) && order.leavesQuantity > 0
+                ? order.orderQuantity
+                : unansweredIds.getMaxOrderQuantity(key);
     }
 
     private void addUnansweredId(FixMessage message) {
-        unansweredIds.addKey(computeKey(message, Tags.CL_ORD_ID), message.getLong(Tags.MSG_SEQ_NUM));
+        boolean isReplace = message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
+        unansweredIds.addKey(
+                computeKey(message, Tags.CL_ORD_ID),
+                message.getLong(Tags.MSG_SEQ_NUM),
+                isReplace ? findMaxOrderQuantity(message) : 0);
     }
 
     private boolean canAnswerUnstored(RequestType type) {

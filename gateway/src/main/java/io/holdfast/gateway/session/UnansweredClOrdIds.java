@@ -13,7 +13,11 @@ final class UnansweredClOrdIds {
 
     private final Long2LongCounterMap countsByKey = new Long2LongCounterMap(0);
 
-    void addKey(long key, long inboundSeqNum) {
+    private long maxOrderQuantity;
+
+    /** {@code orderQuantity} is that of the order which {@code key} leads to, or 0 if it is unknown. */
+    void addKey(long key, long inboundSeqNum, long orderQuantity) {
+        maxOrderQuantity = entries.isEmpty() ? orderQuantity : Math.max(maxOrderQuantity, orderQuantity);
         entries.addLong(inboundSeqNum);
         entries.addLong(key);
         countsByKey.incrementAndGet(key);
@@ -28,5 +32,10 @@ final class UnansweredClOrdIds {
 
     boolean containsKey(long key) {
         return countsByKey.containsKey(key);
+    }
+
+    /** Returns an upper bound of the quantity that was added with {@code key}, or 0 for another key. */
+    long getMaxOrderQuantity(long key) {
+        return containsKey(key) ? maxOrderQuantity : 0;
     }
 }
