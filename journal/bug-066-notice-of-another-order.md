@@ -33,6 +33,10 @@ notice included a fill that was still to come. Until those reports are sent, onl
 `ReusedClOrdIdNoticeScenarioTest.cancelsNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet`.
 `describesTheOrderOfItsOutcomeAfterAMissedClose` is expected to fail.
 The three `describesNoOrderThroughTheDuplicateOf…` tests, `OrderTrackerTest` and `LogonBacklogNoticeScenarioTest` hold the last two fixes.
+Each notice that they withhold is required by an expected failure: in that last class, in `cancelsNoOrderThroughTheDuplicateOfAClOrdIdThatIsNotLoadedYet`
+and in `respondsToTheCancelOfARefusedReplaceDuringTheLoad`. In the last two, the gateway is cut off and has not loaded the ClOrdID's
+first use, if there is one. So it cannot tell them apart, and their true notices differ. Only a Logon reply that waits for the whole day's orders
+would avoid that, and it would [lock out](bug-067-no-notice-for-unloaded-order.md) a large session.
 
 **Cost.** A ClOrdID without an order takes an order record until the close, on the matchers and the gateway. From cluster version 4.
 The filter takes up to 5% of the heap, once the day's orders exceed the table. A withheld notice, or a false positive of the filter, is a late response.

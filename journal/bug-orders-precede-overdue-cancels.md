@@ -19,7 +19,9 @@ That wait first ended after 1 s, so later cancels still raced with new orders. I
 - A disconnected session whose requests are still settling counts too. A model that checked the brokers' record also found that case.
 
 **Still open.** A cancel behind a backlog that no longer shrinks loses against later orders at other gateways. Such a backlog need never
-end, so waiting for it would let one broker stop the venue.
+end, so waiting for it would let one broker stop the venue. If the gateway stopped reading until it had caught up, the wait would end, but the
+cancel would lose from the broker's socket instead. It cannot go first either, because a session's requests take effect in order.
+The cancels of an unreachable gateway are unknown to the matchers, which cannot tell it from one that never returns.
 
 **Tests.** `OverdueCancelScenarioTest`. Its `appliesACancelBehindAGrowingBacklogFirst` is expected to fail.
 
