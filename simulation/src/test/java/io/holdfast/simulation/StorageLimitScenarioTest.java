@@ -132,7 +132,7 @@ class StorageLimitScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35"})
+    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35", "false, true, true, 70"})
     void hasRoomForTheCancelsOfARestrictedFirm(
             boolean hasOrderParties, boolean hasCancelParties, boolean isOutage, int maxStorePercent) {
         int orderCount = 0;
@@ -161,7 +161,8 @@ class StorageLimitScenarioTest {
             List<String> responses = venue.receiveMessages(heavy, cancelCount);
             if (hasCancelParties) {
                 assertThat(responses.stream()
-                                .filter(response -> !response.contains("|150=4|") || !response.contains(LONG_PARTIES))
+                                .filter(response -> !response.contains(isOutage ? "|150=6|" : "|150=4|")
+                                        || !response.contains(LONG_PARTIES))
                                 .limit(1))
                         .isEmpty();
             }
