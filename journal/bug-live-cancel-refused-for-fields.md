@@ -30,5 +30,7 @@ Two tests needed more orders than their budget now holds. `endsMassStatusAnswers
 On real processes with 500 MiB, a firm was restricted at 67,000 orders. All of their cancels with 30 Parties were applied and
 reported with them. The usage stayed at or below 72%, and the files ended at 211 MiB.
 
-**Cost.** Disk budget. 2 million resting orders add 1.0 GB to the usage on the recommended 40 GB, and 1.9 GB on 16 GB. By that
+**Cost.** Disk budget. With 2 million resting orders, a real matcher's usage was 1.84 GB on a budget of 75 GB, whose 4% hold the whole reserve.
+Beyond those 4%, an order takes about 2.2 KB instead of 0.9 KB, so 1 GB holds 450,000 instead of 1.1 million.
+2 million resting orders add 1.0 GB to the usage on the recommended 40 GB, and 1.9 GB on 16 GB. By that
 arithmetic, a [long day](snapshot-compression.md) on 16 GB ends at 93% instead of 81%, so its heavier firms are refused. That day was not rerun.
