@@ -160,3 +160,4 @@ A model that wrote none of these changes read them.
 | change | verdict |
 | --- | --- |
 | `StorageBudgetTest` accepts 150=8 or 380=0 for the first refused order (e794eaca) | Not accepted. The interface allows a BusinessMessageReject only without a majority. 380=0 beyond the reserve is a known issue, and the test would have passed with no reserve at all. It now orders after every 500 status requests of the same flood, and requires 150=8, the ClOrdID and the reason. |
+| `holdfast load` adds a step of its own wall clock to the TransactTime limit (71a4d112) | Not accepted. No sentence of the interface allows it, and it applied to the whole run in both directions. Since 179ecf64 the step is only printed, and the violation stays. |

@@ -111,16 +111,15 @@ class ReportRetentionTest {
     }
 
     @Test
-    void archivesExpiriesOfVersion2AfterActivationOfVersion3() {
+    void endsImportedDayAtItsCloseAfterActivationOfVersion3() {
         startVenue(ClusterVersion.V2);
         tradeAndClose(1);
 
         fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V3));
 
         SealedDay day = fixture.engine.getArchive().getDays().getSealedDay(0);
-        KnownIssue.expectFailure(
-                "end of the day",
-                () -> assertThat(day.range().end()).as("end of the day").isGreaterThan(day.closePosition()));
+        // Release 0fc5799f has written such files, so the reader takes their expiries from the next one.
+        assertThat(day.range().end()).isEqualTo(day.closePosition());
     }
 
     @Test

@@ -99,6 +99,7 @@ public final class AuditCommand implements Runnable {
         printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
+        readers.forEach(DateReader::requireAllExpiries);
         archive.requireWholeDate(archivedDate);
         pendingStatuses.requireKnownStatuses();
         trailCheck.requireExactTrail();

@@ -1,5 +1,6 @@
 package io.holdfast.cli.records;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableBoolean;
@@ -28,6 +30,9 @@ final class DateReader {
     private final SessionIdentities sessions;
     private final JoinedDayCheck joinedDayCheck;
     private final Map<ArchiveFile, Long> firstSharedExecIds = new HashMap<>();
+
+    /** The number of an unavailable day whose file may have expiries of the date. */
+    private OptionalInt absentDayNumber = OptionalInt.empty();
 
     private DateReader(Archive archive, List<ArchiveFile> files, SessionIdentities sessions) {
         this.archive = archive;
@@ -56,6 +61,30 @@ final class DateReader {
 
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
     boolean readItems(ItemDecoder.ItemHandler handler) {
+        ExpiryMatcher expiries = new ExpiryMatcher(files.getFirst().day().dayNumber() > 0);
+        boolean isComplete = readOwnFiles(expiries.wrapHandler(handler));
+        int nextDayNumber = getLastDayNumber() + 1;
+        for (ArchiveFile file : archive.listFilesAfter(getLastDayNumber())) {
+            if (expiries.awaitsExpiries() && file.day().dayNumber() == nextDayNumber) {
+                isComplete &= archive.readDay(file, new SessionIdentities(), expiries.selectLaterExpiries(handler));
+                nextDayNumber++;
+            }
+        }
+        absentDayNumber = expiries.awaitsExpiries() ? OptionalInt.of(nextDayNumber) : OptionalInt.empty();
+        return isComplete;
+    }
+
+    /** Fails a command, after {@link #readItems}, if the date has expiries in a file that is not available. */
+    void requireAllExpiries() {
+        absentDayNumber.ifPresent(dayNumber -> {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the output lacks expiries: they are in the file of day " + dayNumber
+                            + ", which is not yet closed and archived, or not in this archive");
+        });
+    }
+
+    private boolean readOwnFiles(ItemDecoder.ItemHandler handler) {
         boolean isComplete = true;
         for (int index = 0; index < files.size(); index++) {
             ItemDecoder.ItemHandler dateHandler = index == 0

@@ -72,6 +72,10 @@ public final class ExportCommand implements Runnable {
             });
         }
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
+        // A lost record also leaves its order open, and has its own error.
+        if (isComplete && content == Content.ORDERS) {
+            readers.forEach(DateReader::requireAllExpiries);
+        }
         return isComplete;
     }
 
