@@ -5,10 +5,13 @@ import io.holdfast.cli.Polling;
 import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -67,6 +70,17 @@ public final class AuditSource {
         return matcher.maxVersion() < ClusterVersion.V3
                 ? Stream.empty()
                 : streamItems(Requests::createListFailoverDelays);
+    }
+
+    /** Returns the time at which each closed day was sealed, if it is. */
+    public LongStream listSealTimesNs() {
+        return matcher.maxVersion() < ClusterVersion.V3
+                ? LongStream.empty()
+                : client.listClosedDays(matcher.node())
+                        .mapToLong(item -> new ClosedDayInfoDecoder()
+                                .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
+                                .sealTimeNs())
+                        .filter(sealTimeNs -> sealTimeNs != 0);
     }
 
     /** Returns the session's LateRuns and UnsentRanges. */

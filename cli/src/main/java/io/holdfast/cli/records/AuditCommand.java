@@ -10,6 +10,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +81,9 @@ public final class AuditCommand implements Runnable {
         source.listAmendments(sessionId)
                 .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
         trailCheck.addAmender(amender);
-        printMessages(consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer));
+        printMessages(
+                consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer),
+                source::listSealTimesNs);
         trailCheck.requireExactTrail();
     }
 
@@ -96,7 +100,9 @@ public final class AuditCommand implements Runnable {
             history.addLaterAmendments(archive);
             trailCheck.addAmender(history.getAmender());
         }
-        printMessages(consumer -> histories.forEach(history -> history.readMessages(consumer)));
+        printMessages(
+                consumer -> histories.forEach(history -> history.readMessages(consumer)),
+                () -> days.stream().mapToLong(file -> file.day().sealTimeNs()));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         readers.forEach(DateReader::requireAllExpiries);
@@ -105,13 +111,13 @@ public final class AuditCommand implements Runnable {
         trailCheck.requireExactTrail();
     }
 
-    private void printMessages(History history) {
+    private void printMessages(History history, Supplier<LongStream> sealTimesNs) {
         int sessionId = getSessionId();
         Consumer<Consumer<AuditRecord>> pass = consumer -> history.readMessages(
                 message -> consumer.accept(new AuditRecord(sessions, failovers, sessionId, message)));
         OrderSelector selector = new OrderSelector(clOrdId, orderId);
         if (clOrdId != null || orderId != null) {
-            selector.findOrderIds(pass);
+            selector.findOrderIds(pass, sealTimesNs.get());
         }
         AtomicBoolean isFound = new AtomicBoolean();
         pass.accept(record -> {

@@ -8,14 +8,17 @@ import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
     private static final Pattern UNPRINTABLE_PATTERN = Pattern.compile("[^ -~]");
+    private static final String NEW_ORDER_MSG_TYPE = "D";
+    private static final Set<String> MSG_TYPES_WITH_CL_ORD_ID = Set.of(NEW_ORDER_MSG_TYPE, "F", "G", "H", "q");
 
     /** Returns 0 if the message belongs to no order. */
     long getOrderId() {
@@ -37,12 +42,14 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         };
     }
 
-    /** Returns the ClOrdID and the OrigClOrdID, except for an empty one. */
+    /** Returns the ClOrdID and the OrigClOrdID, except for an empty one. A query stores its request ID in the same fields. */
     List<String> listClOrdIds() {
         Stream<String> clOrdIds = switch (getTemplateId()) {
             case ReportDecoder.TEMPLATE_ID -> {
                 ReportDecoder report = wrapReport();
-                yield Stream.of(report.clOrdId(), report.origClOrdId());
+                RequestType type = report.requestType();
+                yield Stream.of(report.clOrdId(), report.origClOrdId())
+                        .limit(MarketStatus.isMarketRequest(type) ? 0 : Messages.isQuery(type) ? 1 : 2);
             }
             case PendingNoticeDecoder.TEMPLATE_ID -> {
                 PendingNoticeDecoder notice = wrapNotice();
@@ -50,13 +57,31 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
             }
             default -> {
                 BusinessRejectDecoder reject = wrapReject();
-                reject.skipRefMsgType();
+                boolean hasClOrdId = MSG_TYPES_WITH_CL_ORD_ID.contains(reject.refMsgType());
                 String refId = reject.refId();
                 reject.skipAttributes();
-                yield Stream.of(refId, reject.origClOrdId());
+                yield hasClOrdId ? Stream.of(refId, reject.origClOrdId()) : Stream.empty();
             }
         };
         return clOrdIds.filter(clOrdId -> !clOrdId.isEmpty()).toList();
+    }
+
+    /** Tells whether this is a gateway's response, without an OrderID, to a request on an existing order. */
+    boolean namesOrderOnlyByClOrdId() {
+        if (isReport() || getOrderId() != 0 || listClOrdIds().isEmpty()) {
+            return false;
+        }
+        return isPendingNotice()
+                ? wrapNotice().requestType() != RequestType.NEW_ORDER
+                : !wrapReject().refMsgType().equals(NEW_ORDER_MSG_TYPE);
+    }
+
+    long getTransactTimeNs() {
+        return switch (getTemplateId()) {
+            case ReportDecoder.TEMPLATE_ID -> wrapReport().transactTimeNs();
+            case PendingNoticeDecoder.TEMPLATE_ID -> wrapNotice().transactTimeNs();
+            default -> wrapReject().transactTimeNs();
+        };
     }
 
     boolean isPendingNotice() {

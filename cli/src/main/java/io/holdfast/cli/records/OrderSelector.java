@@ -1,83 +1,83 @@
 package io.holdfast.cli.records;
 
+import io.holdfast.cli.records.OrderResolver.OrderKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages of the orders that ever had a ClOrdID, or of the order with an OrderID. Either may be null. */
 final class OrderSelector {
+    /** The time of a close is not listed, and its seal follows by at least this much. */
+    private static final long SEAL_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final @Nullable String clOrdId;
     private final @Nullable Long orderId;
-    private final boolean hasClOrdId;
+    private final NavigableSet<Long> closeTimesNs = new TreeSet<>();
+    private final Set<String> trackedClOrdIds = new HashSet<>();
+    private final OrderResolver resolver = new OrderResolver(trackedClOrdIds, closeTimesNs);
 
-    /** The named ClOrdID, and those to which it leads through requests that a gateway refused. */
-    private final Set<String> namedClOrdIds = new HashSet<>();
-
-    private final Set<Long> chainOrderIds = new HashSet<>();
-
-    /** The ClOrdIDs that lead to a selected order at the current message. */
-    private final Set<String> chainClOrdIds = new HashSet<>();
+    /** The orders of the messages that have {@link #clOrdId}. */
+    private final Set<OrderKey> namedOrders = new HashSet<>();
 
     /** For each pending notice without an OrderID, that of its outcome. */
     private final Map<DirectBuffer, Long> orderIdsByNotice = new HashMap<>();
 
     OrderSelector(@Nullable String clOrdId, @Nullable Long orderId) {
+        this.clOrdId = clOrdId;
         this.orderId = orderId;
-        hasClOrdId = clOrdId != null && namedClOrdIds.add(clOrdId);
     }
 
     /** A replace changes the ClOrdID, so this finds the OrderIDs that tie the chain together. {@code pass} reads the history. */
-    void findOrderIds(Consumer<Consumer<AuditRecord>> pass) {
-        Map<String, String> refusedOrigClOrdIds = new HashMap<>();
-        int namedCount;
-        do {
-            namedCount = namedClOrdIds.size();
-            Map<String, List<DirectBuffer>> openNoticesByRequest = new HashMap<>();
-            pass.accept(record -> {
-                trackNotice(record, openNoticesByRequest);
-                List<String> clOrdIds = record.listClOrdIds();
-                if (record.getOrderId() != 0 && !Collections.disjoint(namedClOrdIds, clOrdIds)) {
-                    chainOrderIds.add(record.getOrderId());
-                } else if (record.isBusinessReject() && clOrdIds.size() == 2) {
-                    refusedOrigClOrdIds.put(clOrdIds.getFirst(), clOrdIds.getLast());
-                }
-            });
-            for (String clOrdId : List.copyOf(namedClOrdIds)) {
-                String next = refusedOrigClOrdIds.get(clOrdId);
-                while (next != null && namedClOrdIds.add(next)) {
-                    next = refusedOrigClOrdIds.get(next);
-                }
+    void findOrderIds(Consumer<Consumer<AuditRecord>> pass, LongStream sealTimesNs) {
+        sealTimesNs.forEach(sealTimeNs -> closeTimesNs.add(sealTimeNs - SEAL_DELAY_NS));
+        Map<String, List<DirectBuffer>> openNoticesByRequest = new HashMap<>();
+        pass.accept(createOrderFinder(Set.of()).andThen(record -> {
+            trackNotice(record, openNoticesByRequest);
+            if (record.namesOrderOnlyByClOrdId()) {
+                trackedClOrdIds.add(record.listClOrdIds().getLast());
             }
-        } while (namedClOrdIds.size() > namedCount);
+        }));
+        if (clOrdId != null && !(trackedClOrdIds.isEmpty() && orderIdsByNotice.isEmpty())) {
+            namedOrders.clear();
+            pass.accept(createOrderFinder(trackedClOrdIds));
+        }
     }
 
     /** Takes every message in order, because a BusinessMessageReject names its order only by an earlier ClOrdID. */
     boolean isSelected(AuditRecord record) {
-        if (!hasClOrdId && orderId == null) {
+        if (clOrdId == null && orderId == null) {
             return true;
         }
-        List<String> clOrdIds = record.listClOrdIds();
-        long recordOrderId = record.isPendingNotice()
+        OrderKey order = resolver.resolveOrder(record, findOrderId(record));
+        return order != null
+                && (orderId == null || (order.orderId() == orderId && orderId != 0))
+                && (clOrdId == null || namedOrders.contains(order));
+    }
+
+    private Consumer<AuditRecord> createOrderFinder(Set<String> clOrdIdsToTrack) {
+        OrderResolver passResolver = new OrderResolver(clOrdIdsToTrack, closeTimesNs);
+        return record -> {
+            OrderKey order = passResolver.resolveOrder(record, findOrderId(record));
+            if (order != null && clOrdId != null && record.listClOrdIds().contains(clOrdId)) {
+                namedOrders.add(order);
+            }
+        };
+    }
+
+    private long findOrderId(AuditRecord record) {
+        return record.isPendingNotice()
                 ? orderIdsByNotice.getOrDefault(record.message().body(), record.getOrderId())
                 : record.getOrderId();
-        boolean isNamed = record.getOrderId() == 0 && orderId == null && !Collections.disjoint(namedClOrdIds, clOrdIds);
-        boolean isSelected = isNamed
-                || (recordOrderId == 0
-                        ? !record.isReport() && !Collections.disjoint(chainClOrdIds, clOrdIds)
-                        : (orderId == null || recordOrderId == orderId)
-                                && (!hasClOrdId || chainOrderIds.contains(recordOrderId)));
-        if (isSelected) {
-            chainClOrdIds.addAll(clOrdIds);
-        } else {
-            clOrdIds.forEach(chainClOrdIds::remove);
-        }
-        return isSelected;
     }
 
     private void trackNotice(AuditRecord record, Map<String, List<DirectBuffer>> openNoticesByRequest) {

@@ -1,0 +1,19 @@
+# `audit --order-id` and `--cl-ord-id` printed the messages of other orders
+
+**Found by:** A model that checked a record of brokers' messages.
+
+**Symptom:** With ClOrdIDs that restart each day, a filled order's trail ended with the next day's 380=4 and 150=A. After a mass status
+request with 584=1, `--cl-ord-id 1` printed every open order.
+
+**Cause:** The selector kept one set of ClOrdIDs, which no close emptied and any unselected message with such an ID shrank. A query's
+report stores tag 790 or 584 in the field of OrigClOrdID, and the selector took that for one.
+
+**Fix:** `OrderResolver` follows the engine's rule: a ClOrdID leads to its order until the first close after the order's end, a refused
+one until its next use, and a duplicate or a query changes nothing. It tracks only the ClOrdIDs that a response without an OrderID names.
+
+**Limit:** No file or listing has the time of a close, so it is taken as 1 s before the seal. If an outage begins between the two, a
+380=4 of that outage that names a finished order's ClOrdID still counts as that order's.
+
+**Test:** `OrderSelectorTest`. Both reproductions hold on real processes.
+
+**Cost:** `--cl-ord-id` reads the trail a third time if it has such a response.
