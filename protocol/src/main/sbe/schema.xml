@@ -1217,6 +1217,8 @@
     <field name="endSeqNum" id="5" type="int64"/>
     <field name="awaitsRecords" id="6" type="Flag"
            description="The gateway may still commit the epoch's last records"/>
+    <field name="storedAtSeal" id="7" type="Flag"
+           description="The epoch went on after a day's seal, so its later records are the next day's NumberedRuns"/>
   </sbe:message>
 
   <!-- In the report store: reportCount reports of a session were numbered from firstSeqNum. With reportCount 0, the next record is for this session alone, and has firstSeqNum unless it is a report.

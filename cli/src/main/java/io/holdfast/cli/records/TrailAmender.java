@@ -66,7 +66,10 @@ final class TrailAmender {
             case UnclosedEpochDecoder.TEMPLATE_ID -> {
                 UnclosedEpochDecoder epoch = new UnclosedEpochDecoder()
                         .wrapAndApplyHeader(ArchivedHistory.copyMessage(message), 0, new MessageHeaderDecoder());
+                // A seal follows its close, so the next day owns the record that it stores.
+                boolean isOfPreviousSeal = isOfDay && epoch.storedAtSeal() == Flag.TRUE;
                 if (epoch.sessionId() == sessionId
+                        && !isOfPreviousSeal
                         && (!isSealed || unclosedEpochs.awaitsRecords(epoch.sessionEpoch()))) {
                     unclosedEpochs.addRecord(epoch);
                 }

@@ -3,8 +3,11 @@ package io.holdfast.cli.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.engine.session.SessionNumbering;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LateRunEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.UnclosedEpochEncoder;
 import io.holdfast.protocol.sbe.UnsentRangeEncoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +36,51 @@ class TrailAmenderTest {
                         new StoredMessage(0, 4, false, BODY),
                         new StoredMessage(0, 5, false, BODY)))
                 .containsExactly("2=1", "3=2", "4=0", "101=2", "102=3", "103=4", "0=5");
+    }
+
+    @Test
+    void ignoresUnclosedEpochOfPreviousDaysSeal() {
+        amender.addAmendment(encodeUnclosedEpoch(2, /* isStoredAtSeal= */ true), 0, /* isOfDay= */ true);
+
+        assertThat(amender.describeGaps()).isEmpty();
+    }
+
+    @Test
+    void keepsDoubtOfSealIfEpochNumberedMessagesBeforeItsTakeover() {
+        addSealAndTakeover(/* takeoverSeqNum= */ 5);
+
+        assertThat(amender.describeGaps()).singleElement().asString().contains("34=2 on", "a later date");
+        assertThat(amender.awaitsAmendments()).isFalse();
+    }
+
+    @Test
+    void endsDoubtOfSealIfLateRunsContinueItsNumber() {
+        addSealAndTakeover(/* takeoverSeqNum= */ 2);
+
+        assertThat(amender.describeGaps()).isEmpty();
+    }
+
+    /** The seal is at 34=2. The takeover and the gateway's closing record follow on the next date. */
+    private void addSealAndTakeover(long takeoverSeqNum) {
+        amender.addAmendment(encodeUnclosedEpoch(2, /* isStoredAtSeal= */ true), 0, /* isOfDay= */ false);
+        amender.markSealed();
+        amender.addAmendment(encodeUnclosedEpoch(takeoverSeqNum, /* isStoredAtSeal= */ false), 0, /* isOfDay= */ false);
+        amender.addAmendment(beginUnclosedEpoch(6).endSeqNum(6).buffer(), 0, /* isOfDay= */ false);
+    }
+
+    private static DirectBuffer encodeUnclosedEpoch(long firstSeqNum, boolean isStoredAtSeal) {
+        return beginUnclosedEpoch(firstSeqNum)
+                .endSeqNum(SessionNumbering.MAX_SEQ_NUM)
+                .awaitsRecords(Messages.toFlag(true))
+                .storedAtSeal(Messages.toFlag(isStoredAtSeal))
+                .buffer();
+    }
+
+    private static UnclosedEpochEncoder beginUnclosedEpoch(long firstSeqNum) {
+        return new UnclosedEpochEncoder()
+                .wrapAndApplyHeader(new UnsafeBuffer(new byte[128]), 0, new MessageHeaderEncoder())
+                .sessionEpoch(1)
+                .firstSeqNum(firstSeqNum);
     }
 
     @Test

@@ -312,7 +312,8 @@ public final class SessionNumbering {
                     runs.getFirstRun(sessionId),
                     runs.getEndRun(sessionId));
             if (table.isLoggedOn(sessionId) && !table.isServed(sessionId)) {
-                amendments.storeForArchive(encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, /* awaitsRecords= */ true));
+                amendments.storeUnclosedEpochAtSeal(
+                        encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, /* awaitsRecords= */ true));
             }
         }
     }

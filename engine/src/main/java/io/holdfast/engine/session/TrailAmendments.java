@@ -6,6 +6,7 @@ import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LateRunEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.UnclosedEpochEncoder;
@@ -97,7 +98,14 @@ public final class TrailAmendments {
                 .firstSeqNum(firstSeqNum)
                 .endSeqNum(endSeqNum)
                 .awaitsRecords(Messages.toFlag(awaitsRecords))
+                .storedAtSeal(Flag.FALSE)
                 .limit();
+    }
+
+    /** Stores the result of {@link #encodeUnclosedEpoch} for the day that is being sealed. */
+    void storeUnclosedEpochAtSeal(int length) {
+        new UnclosedEpochEncoder().wrap(buffer, Messages.HEADER_LENGTH).storedAtSeal(Flag.TRUE);
+        storeForArchive(length);
     }
 
     /** Stores an amendment that {@link #listLocators} omits, and returns its locator. */

@@ -57,10 +57,31 @@ class AuditAfterTakeoverTest {
     @Test
     void takesResponsesFromFileOfNextDate(@TempDir Path directory) throws IOException {
         moveToBackupInOutage(/* isReset= */ false);
+        closeDaysAroundReturnOfGateway(directory);
+
+        assertThat(readAudit("--date=2020-01-01", "--archive=" + directory)).isEqualTo(receivedMessages);
+    }
+
+    @Test
+    void printsResponsesOfGatewayThatKeptTheSessionAcrossTheSeal(@TempDir Path directory) throws IOException {
+        killPrimaryInOutage();
+        TestCluster.waitUntil("the gateway counts as lost", () -> runAudit().exitCode() != 0);
+        closeDaysAroundReturnOfGateway(directory);
+
+        assertThat(readAudit("--date=2020-01-02", "--archive=" + directory)).contains(receivedMessages.getLast());
+        String output = runAudit("--date=2020-01-01", "--archive=" + directory).assertExitCode(1);
+        assertThat(output).contains("that only its journal or a later date has");
+        KnownIssue.expectFailure(
+                "audit trail", () -> assertThat(output).as("audit trail").contains("|380=4|"));
+    }
+
+    /** Copies the two days to {@code directory}, as 2020-01-01 and 2020-01-02. */
+    private void closeDaysAroundReturnOfGateway(Path directory) throws IOException {
         ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
         runCommand(cluster, "close-day").assertExitCode(0);
         archive.waitForFiles(days -> days);
         cluster.startAllNodes();
+        TestCluster.waitUntil("the journal is committed", () -> runAudit().exitCode() == 0);
         runCommand(cluster, "close-day").assertExitCode(0);
 
         // Only a file's name has its date.
@@ -71,8 +92,6 @@ class AuditAfterTakeoverTest {
                     cluster.getNodes().getDataDirectory(NodeId.ofMatcher(0)).resolve(file.getPath()),
                     directory.resolve(copy.getName()));
         }
-
-        assertThat(readAudit("--date=2020-01-01", "--archive=" + directory)).isEqualTo(receivedMessages);
     }
 
     @Test
