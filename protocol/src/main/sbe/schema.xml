@@ -286,6 +286,8 @@
            description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
     <field name="outagePhase" id="20" type="int32" sinceVersion="4"
            description="Rises within an epoch. While it is odd, the owner sends no report beyond reportIndex"/>
+    <field name="inboundSendingTimeNs" id="21" type="int64" sinceVersion="4"
+           description="The SendingTime of the last message that the owner has read after the Logon, or at most 0"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject. With closesSession, empty or an OutputSummary"/>
   </sbe:message>

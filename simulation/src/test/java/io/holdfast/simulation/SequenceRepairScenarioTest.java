@@ -198,9 +198,7 @@ class SequenceRepairScenarioTest {
 
         venue.broker.tryLogOn(PRIMARY, 4, "141=N");
 
-        int replySeqNum = getSeqNum(venue.waitForMessage("35=A"));
-        KnownIssue.expectFailure(
-                "to be greater than", () -> assertThat(replySeqNum).isGreaterThan(logoutSeqNum));
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isGreaterThan(logoutSeqNum);
     }
 
     @Test

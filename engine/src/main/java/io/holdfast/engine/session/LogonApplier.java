@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import static io.holdfast.engine.session.SessionColumns.CLOSED;
+import static io.holdfast.engine.session.SessionColumns.CONNECTION;
 import static io.holdfast.engine.session.SessionColumns.EPOCH;
 import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
 import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
@@ -70,12 +71,13 @@ public final class LogonApplier {
             acceptLogon(clientId, logon, replySeqNum, timestampNs);
             return;
         }
+        long outcomeSeqNum = replySeqNum;
         if (outcome == LogonOutcome.HANDOVER_PENDING) {
             requestHandover(clientId, logon);
         } else if (outcome == LogonOutcome.REFUSED_INVALID || outcome == LogonOutcome.REFUSED_RESET_DUE) {
-            numberLogout(clientId, logon, replySeqNum);
+            outcomeSeqNum = numberLogout(clientId, logon, replySeqNum);
         }
-        recordOutcome(sessionId, clientId, logon.logonId(), outcome, replySeqNum);
+        recordOutcome(sessionId, clientId, logon.logonId(), outcome, outcomeSeqNum);
     }
 
     /** A repeat from a journal replay changes nothing. */
@@ -155,30 +157,46 @@ public final class LogonApplier {
         }
     }
 
-    /** The broker's engine counts a Logout that is in sequence, so no other message may take its number. */
-    private void numberLogout(int clientId, LogonDecoder logon, long logoutSeqNum) {
+    /** Returns the Logout's number. The broker's engine counts the Logout, so no other message may take that number. */
+    private long numberLogout(int clientId, LogonDecoder logon, long replySeqNum) {
         int sessionId = logon.sessionId();
+        boolean isVersion4 = table.version.isAtLeast(ClusterVersion.V4);
+        long logoutSeqNum = replySeqNum;
         if (rules.continuesExactly(clientId, logon)) {
             if (!table.isLoggedOn(sessionId)) {
                 numbering.finalizeLogon(sessionId);
-                numbering.numberAllReports(sessionId);
+                if (isVersion4 && isClosed(sessionId)) {
+                    // No connection has sent these reports, so they can follow the Logout.
+                    logoutSeqNum -= table.countUnnumberedReports(sessionId);
+                } else {
+                    numbering.numberAllReports(sessionId);
+                    if (isVersion4) {
+                        table.outOfSequenceLogouts.addLogout(sessionId, logon.sendingTimeNs());
+                    }
+                }
                 rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
                 if (!rows.getFlag(sessionId, IS_RESET_DUE)) {
                     numbering.clearLogoutCount(sessionId);
                 }
             }
-        } else if (table.version.isAtLeast(ClusterVersion.V4) && logon.reset() != Flag.TRUE) {
+        } else if (isVersion4 && logon.reset() != Flag.TRUE) {
             if (rows.getFlag(sessionId, IS_RESET_DUE) ? rules.isReset(logon) : rules.skipsLease(clientId, logon)) {
                 table.logoutCounts.addValue(sessionId, 0, 1);
+                if (table.hasLogoutAboveLease(sessionId)) {
+                    table.outOfSequenceLogouts.addLogout(sessionId, logon.sendingTimeNs());
+                }
             } else if (rows.getFlag(sessionId, IS_REPLY_PRESET)) {
                 rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
             }
         }
-        if (table.version.isAtLeast(ClusterVersion.V4)
-                && directory.resetsAtEndOfDay(sessionId)
-                && !rows.getFlag(sessionId, IS_RESET_DUE)) {
+        if (isVersion4 && directory.resetsAtEndOfDay(sessionId) && !rows.getFlag(sessionId, IS_RESET_DUE)) {
             table.earlyLogoutCounts.addLogout(sessionId);
         }
+        return logoutSeqNum;
+    }
+
+    private boolean isClosed(int sessionId) {
+        return rows.getValue(sessionId, CONNECTION) == CLOSED;
     }
 
     private void recordOutcome(int sessionId, int clientId, long logonId, LogonOutcome outcome, long replySeqNum) {
@@ -202,13 +220,20 @@ public final class LogonApplier {
             table.provisionalLogons.saveRow(sessionId, isReset, rules.mayLackRecords(clientId, sessionId));
             table.brokerClocks.onLogonAccepted(sessionId, logon.sendingTimeNs(), timestampNs);
         }
+        boolean repeatsReports = !isReset && table.outOfSequenceLogouts.hasLogout(sessionId);
         if (isReset) {
             numbering.startReset(sessionId);
         } else if (isExact) {
             numbering.clearLogoutCount(sessionId);
-            numbering.numberAllReports(sessionId);
+            if (!(repeatsReports && isClosed(sessionId))) {
+                numbering.numberAllReports(sessionId);
+            }
         } else if (skipsLease) {
             numbering.skipLease(sessionId);
+        }
+        if (repeatsReports) {
+            numbering.restartNumbering(sessionId, replySeqNum);
+            table.outOfSequenceLogouts.clearLogouts(sessionId);
         }
         numbering.numberReply(sessionId, replySeqNum);
         openConnection(clientId, logon);

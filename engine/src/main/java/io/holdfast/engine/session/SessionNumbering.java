@@ -119,6 +119,13 @@ public final class SessionNumbering {
             return;
         }
         completeDeferredReset(sessionId);
+        if (table.outOfSequenceLogouts.areLogonsBefore(sessionId, record.inboundSendingTimeNs())) {
+            // The broker has stayed on this connection, so the refused Logons were those of another engine.
+            table.outOfSequenceLogouts.clearLogouts(sessionId);
+            if (table.hasLogoutAboveLease(sessionId)) {
+                clearLogoutCount(sessionId);
+            }
+        }
         if (!rows.getFlag(sessionId, IS_FROZEN)) {
             if (isRepeat(record)) {
                 return;
@@ -128,12 +135,6 @@ public final class SessionNumbering {
             } else {
                 freezeFrontier(clientId, record);
             }
-        }
-        if (table.hasLogoutAboveLease(sessionId)
-                && table.isLoggedOn(sessionId)
-                && record.nextInboundSeqNum() > rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)) {
-            // The broker has stayed on this connection, and its engine counts no Logout that was out of sequence.
-            clearLogoutCount(sessionId);
         }
         rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
@@ -239,6 +240,7 @@ public final class SessionNumbering {
         if (nextOutboundSeqNum != 0) {
             restartNumbering(sessionId, nextOutboundSeqNum);
             clearLogoutCount(sessionId);
+            table.outOfSequenceLogouts.clearLogouts(sessionId);
             // Closing an orphaned session keeps a later journal replay from moving the new frontier.
             rows.setFlag(sessionId, IS_UNTRUSTED, isDeliveryUncertain(sessionId));
             rows.setValue(sessionId, CONNECTION, CLOSED);
@@ -415,6 +417,7 @@ public final class SessionNumbering {
         heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
         endSubscriptions(sessionId);
         clearLogoutCount(sessionId);
+        table.outOfSequenceLogouts.clearLogouts(sessionId);
     }
 
     private void endSubscriptions(int sessionId) {
@@ -445,7 +448,7 @@ public final class SessionNumbering {
     }
 
     /** Moves the frontier back to the delivered reports, so that the others get new numbers after the reply. */
-    private void restartNumbering(int sessionId, long nextSeqNum) {
+    void restartNumbering(int sessionId, long nextSeqNum) {
         long possiblyWrittenIndex = isDeliveryUncertain(sessionId)
                 ? streams.getLastReportIndex(sessionId)
                 : rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
@@ -525,14 +528,22 @@ public final class SessionNumbering {
                 }
             }
         }
+        // After a refused Logon, the owner may be writing to a connection that the broker has left.
+        if (!table.outOfSequenceLogouts.hasLogout(sessionId)) {
+            recordDelivery(record);
+        }
+        if (table.version.isAtLeast(ClusterVersion.V4)) {
+            table.outagePhases.raisePhase(sessionId, record.outagePhase());
+        }
+    }
+
+    private void recordDelivery(SequenceRecordDecoder record) {
+        int sessionId = record.sessionId();
         long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
         rows.raiseValue(sessionId, DELIVERED_REPORT_INDEX, Math.min(record.deliveredReportIndex(), numberedIndex));
         if (table.version.isAtLeast(ClusterVersion.V3)) {
             runs.raiseDeliveredSeqNum(
                     sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
-        }
-        if (table.version.isAtLeast(ClusterVersion.V4)) {
-            table.outagePhases.raisePhase(sessionId, record.outagePhase());
         }
     }
 

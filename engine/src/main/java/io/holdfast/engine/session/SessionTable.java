@@ -57,6 +57,7 @@ public final class SessionTable {
     final BrokerClocks brokerClocks;
     final OutagePhases outagePhases;
     final EarlyLogoutCounts earlyLogoutCounts;
+    final OutOfSequenceLogouts outOfSequenceLogouts;
     final ActiveVersion version;
 
     /** By client: whether it has committed nothing since its ClientLost. */
@@ -89,6 +90,7 @@ public final class SessionTable {
         this.brokerClocks = new BrokerClocks(memory, rows);
         this.outagePhases = new OutagePhases(memory);
         this.earlyLogoutCounts = new EarlyLogoutCounts(memory);
+        this.outOfSequenceLogouts = new OutOfSequenceLogouts(memory);
     }
 
     public void setClientLost(int clientId, boolean isLost) {

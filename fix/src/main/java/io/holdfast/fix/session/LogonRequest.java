@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a broker's Logon.
  *
+ * @param sendingTimeNs SendingTime(52), or the gateway's time if that field is invalid or inaccurate
  * @param reset whether to reset the numbers; false for a Logon with a problem, which must leave the history untouched
  * @param nextExpectedSeqNum NextExpectedMsgSeqNum(789), or 0 if absent
  * @param problem why the reply must be a Logout, or null
@@ -27,12 +28,15 @@ public record LogonRequest(
     public static LogonRequest decodeLogon(FixMessage message, FixVersion version, SessionRules rules, long epochNs) {
         String problem = findFieldProblem(message, version, rules, epochNs);
         long seqNum = Math.max(0, message.getLong(Tags.MSG_SEQ_NUM));
+        long sendingTimeNs = message.getTimestampNs(Tags.SENDING_TIME);
         if (problem != null) {
-            return new LogonRequest(seqNum, 0, MAX_HEARTBEAT_SECONDS, false, 0, problem);
+            boolean isTimeValid = sendingTimeNs != FixMessage.INVALID && !rules.isInaccurate(sendingTimeNs, epochNs);
+            return new LogonRequest(
+                    seqNum, isTimeValid ? sendingTimeNs : epochNs, MAX_HEARTBEAT_SECONDS, false, 0, problem);
         }
         return new LogonRequest(
                 seqNum,
-                message.getTimestampNs(Tags.SENDING_TIME),
+                sendingTimeNs,
                 (int) message.getLong(Tags.HEART_BT_INT),
                 message.getFlag(Tags.RESET_SEQ_NUM_FLAG),
                 Math.max(0, message.getLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM)),

@@ -416,14 +416,17 @@ public final class LogonService {
 
     private void submitLogon(PendingLogon pending, PendingLogon.Claim claim) {
         LogonRequest firstAttempt = Objects.requireNonNull(pending.firstAttempt);
+        boolean isInvalid = claim.request().problem() != null;
+        // Cluster version 1 ignores the flag, so only a stale time keeps an invalid Logon from taking the session over.
+        boolean mustBeStale = isInvalid && client.getActiveVersion() < ClusterVersion.V2;
         LogonEncoder logon = new LogonEncoder()
                 .wrapAndApplyHeader(request, 0, headerEncoder)
                 .sessionId(claim.entry().getSessionId())
                 .logonId(pending.logonId)
                 .inboundSeqNum(claim.request().seqNum())
-                .sendingTimeNs(claim.request().sendingTimeNs())
+                .sendingTimeNs(mustBeStale ? 0 : claim.request().sendingTimeNs())
                 .nextExpectedSeqNum(claim.request().nextExpectedSeqNum())
-                .invalid(Messages.toFlag(claim.request().problem() != null))
+                .invalid(Messages.toFlag(isInvalid))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
                 .awaitsHeldRequests(Messages.toFlag(pending.awaitsHeldRequests))
                 .firstAttemptSeqNum(firstAttempt.seqNum())

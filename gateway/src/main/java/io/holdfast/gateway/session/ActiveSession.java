@@ -397,10 +397,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
+        long sendingTimeNs = message.getTimestampNs(Tags.SENDING_TIME);
+        outbound.setInboundSendingTimeNs(sendingTimeNs);
         if (message.getMsgType() != MsgTypes.LOGOUT) {
-            delivery.onBrokerMessage(estimateSentNs(message));
+            delivery.onBrokerMessage(estimateSentNs(sendingTimeNs));
         } else if (!outbound.hasSentLogout()) {
-            delivery.onBrokerLogout(estimateSentNs(message));
+            delivery.onBrokerLogout(estimateSentNs(sendingTimeNs));
         }
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
             delivery.onResendRequest();
@@ -558,9 +560,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
-    private long estimateSentNs(FixMessage message) {
+    private long estimateSentNs(long sendingTimeNs) {
         return delivery.needsConfirmation()
-                ? sendingTimes.estimateSentNs(message.getTimestampNs(Tags.SENDING_TIME), clock.getNowNs())
+                ? sendingTimes.estimateSentNs(sendingTimeNs, clock.getNowNs())
                 : clock.getNowNs();
     }
 

@@ -30,6 +30,7 @@ final class OutboundSequence {
     private boolean hasSentLogout;
     private int reconnectTimeoutS;
     private int outagePhase;
+    private long inboundSendingTimeNs;
 
     /** The position of the record that has ended the last outage, until a report waits for it. Otherwise 0. */
     private long outageEndPosition;
@@ -76,6 +77,11 @@ final class OutboundSequence {
         if (uncommittedLocalCount-- == 0) {
             throw new IllegalStateException("session " + sessionId + " has no uncommitted local message");
         }
+    }
+
+    /** The records carry {@code sendingTimeNs}, which shows whether the broker has used this connection after a refused Logon. */
+    void setInboundSendingTimeNs(long sendingTimeNs) {
+        inboundSendingTimeNs = sendingTimeNs;
     }
 
     boolean hasSentLogout() {
@@ -208,6 +214,7 @@ final class OutboundSequence {
         return recordWriter
                 .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
                 .outagePhase(outagePhase)
+                .inboundSendingTimeNs(inboundSendingTimeNs)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
                 .deliveredReportIndex(delivery.getDeliveredReportIndex())
                 .deliveredSeqNum(delivery.getDeliveredSeqNum());

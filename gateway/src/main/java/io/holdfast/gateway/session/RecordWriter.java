@@ -54,6 +54,7 @@ public final class RecordWriter {
                 .pendingStatus(PendingAmendments.NOT_PENDING)
                 .reconnectTimeoutS(0)
                 .outagePhase(0)
+                .inboundSendingTimeNs(0)
                 .closesSession(Flag.FALSE);
     }
 

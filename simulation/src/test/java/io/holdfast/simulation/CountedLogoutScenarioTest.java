@@ -1,0 +1,168 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.PRIMARY;
+import static io.holdfast.simulation.SessionVenue.getField;
+import static io.holdfast.simulation.SessionVenue.getSeqNum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Like QuickFIX C++, the broker raises its expected MsgSeqNum for the Logout of each refused Logon, whatever its number. */
+class CountedLogoutScenarioTest {
+    private final SessionVenue venue = new SessionVenue(Policy.NONE);
+    private int expectedSeqNum = 3;
+
+    @BeforeEach
+    void commitAcknowledgementAsDelivered() {
+        venue.runForMs(1000);
+    }
+
+    @Test
+    void numbersTheLogoutsBeforeTheFillsOfAClosedSession() {
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(3);
+
+        assertThat(refuseLogon(PRIMARY)).isEqualTo(3);
+        assertThat(refuseLogon(BACKUP)).isEqualTo(4);
+
+        assertThat(recoverFills(PRIMARY)).hasSize(3).noneMatch(fill -> fill.contains("|97=Y|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void repeatsTheFillsAfterARefusalThatFollowsARestart(boolean isAtBackup) {
+        venue.primary.kill();
+        venue.endFaults();
+        venue.fillOrder(3);
+
+        refuseLogon(isAtBackup);
+        refuseLogon(isAtBackup);
+
+        assertEachFillArrives(recoverFills(isAtBackup));
+    }
+
+    @Test
+    void repeatsTheFillsAfterARefusalThatPrecedesARestart() {
+        venue.primary.powerOff();
+        refuseLogon(BACKUP);
+        venue.endFaults();
+        venue.fillOrder(3);
+
+        assertEachFillArrives(recoverFills(PRIMARY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsTheFillsThatTheGatewayWroteToAnAbandonedConnection(boolean isRefusedAgain) {
+        ScriptedBroker nextConnection = venue.createStandby();
+        venue.primary.pause();
+        venue.broker.sendMessage("0", "112=UNREAD");
+        venue.runForMs(1000);
+        nextConnection.tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(1000);
+        assertThat(nextConnection.listMessages("35=5")).hasSize(1);
+        expectedSeqNum++;
+        venue.endFaults();
+        venue.fillOrder(3);
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        if (isRefusedAgain) {
+            refuseLogon(PRIMARY);
+        }
+
+        assertEachFillArrives(recoverFills(PRIMARY));
+    }
+
+    @Test
+    void repeatsNoFillIfTheBrokerSendsOnItsConnectionAfterTheRefusal() {
+        venue.createStandby().tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(1000);
+        venue.fillOrder(3);
+        venue.broker.sendMessage("0", "112=READ");
+        venue.runForMs(100);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        expectedSeqNum = 6;
+
+        assertThat(recoverFills(PRIMARY)).isEmpty();
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(6);
+    }
+
+    @Test
+    void repeatsTheFillsOnlyAtTheFirstLogonAfterTheRefusal() {
+        venue.primary.kill();
+        venue.endFaults();
+        venue.fillOrder(3);
+        refuseLogon(PRIMARY);
+        recoverFills(PRIMARY);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(venue.broker.listMessages("150=F")).isEmpty();
+    }
+
+    @Test
+    void answersAnInvalidLogonAtTheBackupWhileThePrimaryIsPaused() {
+        venue.primary.pause();
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(BACKUP, 3, "789=0");
+
+        assertThat(venue.waitForMessage("35=5")).contains("NextExpectedMsgSeqNum must be");
+    }
+
+    @Test
+    void repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded() {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        venue.runForMs(100);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        refuseLogon(PRIMARY);
+
+        List<String> fills = recoverFills(PRIMARY);
+
+        KnownIssue.expectFailure("CumQty of the fills", () -> assertEachFillArrives(fills));
+    }
+
+    /** Sends a Logon with too low a MsgSeqNum, and returns the MsgSeqNum of its Logout. */
+    private int refuseLogon(boolean isAtBackup) {
+        int nextSeqNum = venue.broker.getNextSeqNum();
+        venue.broker.tryLogOn(isAtBackup, 1, "141=N");
+        int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+        venue.broker.setNextSeqNum(nextSeqNum);
+        expectedSeqNum++;
+        return logoutSeqNum;
+    }
+
+    /** Logs on, asks for the numbers from {@code expectedSeqNum}, and returns the fills. */
+    private List<String> recoverFills(boolean isAtBackup) {
+        int replySeqNum = getSeqNum(venue.logOn(isAtBackup));
+        assertThat(replySeqNum).isGreaterThanOrEqualTo(expectedSeqNum);
+        if (replySeqNum > expectedSeqNum) {
+            venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=" + (replySeqNum - 1));
+        }
+        venue.runForMs(1000);
+        return venue.broker.listMessages("150=F");
+    }
+
+    private static void assertEachFillArrives(List<String> fills) {
+        assertThat(fills.stream().map(fill -> getField(fill, 14)).distinct())
+                .as("CumQty of the fills")
+                .containsExactlyInAnyOrder("1", "2", "3");
+        assertThat(fills.stream().filter(fill -> !fill.contains("|97=Y|")).map(fill -> getField(fill, 17)))
+                .doesNotHaveDuplicates();
+    }
+}
