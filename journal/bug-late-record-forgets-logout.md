@@ -1,16 +1,18 @@
-# A paused gateway's late record lowers the reply below a Logout
+# A paused gateway's late record lowered the reply below a Logout
 
-Found by a model that tested stock FIX engines, by reading the code. It is open.
+Found by a model that tested stock FIX engines, by reading the code.
 
 **How it showed.** A gateway was paused with an unread TestRequest. A too-low Logon at the backup got a Logout above the lease. The gateway
-resumed, and the next Logon reply was numbered below that Logout. An engine that counts every Logout, such as QuickFIX C++, could then skip
-one report. That consequence was not tested.
+resumed, and the next Logon reply was numbered below that Logout.
 
-**Cause.** A record that raises the inbound number clears the count of such Logouts, as proof that the broker has stayed on its connection.
+**Cause.** A record that raised the inbound number cleared the count of such Logouts, as proof that the broker had stayed on its connection.
 A paused gateway's record can describe a message from before the refusal.
 
-**Fix.** None was built, for lack of time. Keeping the count would bring back the
-[skipped lease after a standby's refused Logon](bug-refused-logon-skips-lease-later.md). A record would have to show that the broker sent its
-message after the refusal.
+**Fix.** Each record carries the SendingTime of the broker's last message, and only one after the refused Logon's is that proof. Keeping the
+count in every case would bring back the [skipped lease after a standby's refused Logon](bug-refused-logon-skips-lease-later.md).
+A higher reply alone does not save the report that QuickFIX C++ skips; [that has its own fix](bug-counted-logout-skips-report.md).
 
-**Test.** `SequenceRepairScenarioTest.numbersTheReplyAboveTheLogoutOfTheBackupAfterALateRecordOfAPausedGateway` is expected to fail.
+**Test.** `SequenceRepairScenarioTest.numbersTheReplyAboveTheLogoutOfTheBackupAfterALateRecordOfAPausedGateway`, and
+`CountedLogoutScenarioTest.repeatsNoFillIfTheBrokerSendsOnItsConnectionAfterTheRefusal`.
+
+**Cost.** 8 bytes in each `SequenceRecord`, and a second parse of each SendingTime, which was not timed.

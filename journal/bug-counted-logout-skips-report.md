@@ -1,0 +1,21 @@
+# A refused Logon made QuickFIX C++ skip a fill
+
+Found by the model that fixed [the late record](bug-late-record-forgets-logout.md), and by a model that tested stock FIX engines.
+
+**How it showed.** Without a fault, an order got three fills while its broker was away. A Logon with 108=121 got a Logout with 34=6, and the
+next one succeeded. QuickFIX C++ 1.15.1 asked from 4, and its application never got the fill with 34=3. The same happened after a gateway's restart.
+
+**Cause.** That engine raises its expected number for every Logout, whatever the Logout's own. The refusal numbered the waiting reports before
+its Logout.
+
+**Fix.** On a closed session the Logout takes the number before those reports. If the last connection has no closing record, the venue cannot know
+which number the broker expects. The next Logon then repeats the undelivered reports behind its reply, with 97=Y, and until then nothing more counts as
+delivered. On real processes the engine got all three fills: without a fault, and with a gateway paused, restarted before the refusal, and restarted after it.
+
+**What remains.** A broker that lacks a numbered report when its connection is closed still skips it after a refused Logon. The venue has no
+acknowledgements, so it would have to repeat every report since the last reset, for every engine. Only a refusal without a Logout avoids that, and then the
+broker does not learn the cause.
+
+**Test.** `CountedLogoutScenarioTest`, whose `repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded` is expected to fail.
+
+**Cost.** A new region from cluster version 4. After a refused Logon that follows a gateway's fault, any engine can get reports twice, the second time with 97=Y.
