@@ -286,10 +286,15 @@
            description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
     <field name="outagePhase" id="20" type="int32" sinceVersion="4"
            description="Rises within an epoch. While it is odd, the owner sends no report beyond reportIndex"/>
-    <field name="inboundSendingTimeNs" id="21" type="int64" sinceVersion="4"
-           description="The SendingTime of the last message that the owner has read after the Logon, or at most 0"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject. With closesSession, empty or an OutputSummary"/>
+  </sbe:message>
+
+  <!-- Precedes a watermark or the closing record. It shows whether the broker has used its connection after a refused Logon. -->
+  <sbe:message name="InboundTime" id="16" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32"/>
+    <field name="sendingTimeNs" id="3" type="int64" description="Of the last message that the owner has read"/>
   </sbe:message>
 
   <!-- The gateway has fsynced this mark. A later RegisterClient with a lower one has an old disk. -->

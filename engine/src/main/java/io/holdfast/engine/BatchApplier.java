@@ -14,6 +14,7 @@ import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
+import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -179,6 +180,9 @@ final class BatchApplier {
                     state.failoverDelays.addDelay(buffer, offset);
                 }
             }
+            case InboundTimeDecoder.TEMPLATE_ID ->
+                state.numbering.applyInboundTime(
+                        clientId, new InboundTimeDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OrderRateStateDecoder.TEMPLATE_ID ->
                 state.orderRates.storeState(new OrderRateStateDecoder().wrapAndApplyHeader(buffer, offset, header));
             case NoOperationDecoder.TEMPLATE_ID -> {}

@@ -18,6 +18,7 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
+import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -71,6 +72,7 @@ public final class MessageValidator {
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
                 OrderRateStateDecoder.class,
+                InboundTimeDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
                 HeldRequestDecoder.class);

@@ -353,7 +353,7 @@ class SequenceResetScenarioTest {
 
         venue.broker.tryLogOn(PRIMARY, 3, "141=N");
 
-        assertThat(venue.waitForMessage("56=S0")).contains("|35=5|", "|34=6|", "scheduled reset");
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=5|", "|34=3|", "scheduled reset");
         venue.broker.tryLogOn(PRIMARY, 1, "141=N");
         // The acknowledgement repeats too, because no Logout has confirmed it.
         assertThat(getSeqNum(venue.waitForMessage("14=3"))).isEqualTo(5);

@@ -25,6 +25,7 @@ import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
@@ -119,13 +120,6 @@ public final class SessionNumbering {
             return;
         }
         completeDeferredReset(sessionId);
-        if (table.outOfSequenceLogouts.areLogonsBefore(sessionId, record.inboundSendingTimeNs())) {
-            // The broker has stayed on this connection, so the refused Logons were those of another engine.
-            table.outOfSequenceLogouts.clearLogouts(sessionId);
-            if (table.hasLogoutAboveLease(sessionId)) {
-                clearLogoutCount(sessionId);
-            }
-        }
         if (!rows.getFlag(sessionId, IS_FROZEN)) {
             if (isRepeat(record)) {
                 return;
@@ -142,6 +136,18 @@ public final class SessionNumbering {
         if (record.closesSession() == Flag.TRUE) {
             unsentNumbers.onConnectionClosed(record, table.getNextSeqNum(sessionId));
             endConnection(sessionId, CLOSED);
+        }
+    }
+
+    /** If the broker has stayed on its connection after the refused Logons, they were those of another engine. */
+    public void applyInboundTime(int clientId, InboundTimeDecoder message) {
+        int sessionId = message.sessionId();
+        if (isCurrentOwner(clientId, sessionId, message.sessionEpoch())
+                && table.outOfSequenceLogouts.areLogonsBefore(sessionId, message.sendingTimeNs())) {
+            table.outOfSequenceLogouts.clearLogouts(sessionId);
+            if (table.hasLogoutAboveLease(sessionId)) {
+                clearLogoutCount(sessionId);
+            }
         }
     }
 

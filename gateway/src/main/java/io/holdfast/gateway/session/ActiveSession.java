@@ -378,6 +378,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+            if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
+                outbound.appendInboundTimeIfChanged();
+            }
             output.recordProgress(client.getLeaderLink() != null, nowNs);
             if (output.allowWriteRetry(nowNs) || isResending()) {
                 scheduler.scheduleWork(this);
@@ -630,6 +633,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
+        }
+        if (client.getActiveVersion() >= ClusterVersion.V4) {
+            outbound.appendInboundTimeIfChanged();
         }
         outbound.appendClosingRecord(
                 computeRemainingReconnectTimeS(), resender.getFirstResentSeqNum(), resender.getEndResentSeqNum());

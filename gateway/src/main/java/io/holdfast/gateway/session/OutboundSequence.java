@@ -30,6 +30,8 @@ final class OutboundSequence {
     private boolean hasSentLogout;
     private int reconnectTimeoutS;
     private int outagePhase;
+
+    /** The SendingTime of the broker's last message, until it is recorded. Otherwise at most 0. */
     private long inboundSendingTimeNs;
 
     /** The position of the record that has ended the last outage, until a report waits for it. Otherwise 0. */
@@ -79,7 +81,6 @@ final class OutboundSequence {
         }
     }
 
-    /** The records carry {@code sendingTimeNs}, which shows whether the broker has used this connection after a refused Logon. */
     void setInboundSendingTimeNs(long sendingTimeNs) {
         inboundSendingTimeNs = sendingTimeNs;
     }
@@ -189,6 +190,14 @@ final class OutboundSequence {
         }
     }
 
+    /** Requires cluster version 4. */
+    void appendInboundTimeIfChanged() {
+        if (inboundSendingTimeNs > 0) {
+            recordWriter.appendInboundTime(sessionId, grant.sessionEpoch(), inboundSendingTimeNs);
+            inboundSendingTimeNs = 0;
+        }
+    }
+
     void appendMoveRecord(int reconnectTimeoutS) {
         beginRecord().reconnectTimeoutS(reconnectTimeoutS);
         recordWriter.appendRecord();
@@ -214,7 +223,6 @@ final class OutboundSequence {
         return recordWriter
                 .beginRecord(sessionId, grant.sessionEpoch(), reportIndex)
                 .outagePhase(outagePhase)
-                .inboundSendingTimeNs(inboundSendingTimeNs)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
                 .deliveredReportIndex(delivery.getDeliveredReportIndex())
                 .deliveredSeqNum(delivery.getDeliveredSeqNum());

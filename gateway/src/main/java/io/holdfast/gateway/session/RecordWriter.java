@@ -4,6 +4,7 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.InboundTimeEncoder;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRateStateEncoder;
@@ -54,7 +55,6 @@ public final class RecordWriter {
                 .pendingStatus(PendingAmendments.NOT_PENDING)
                 .reconnectTimeoutS(0)
                 .outagePhase(0)
-                .inboundSendingTimeNs(0)
                 .closesSession(Flag.FALSE);
     }
 
@@ -77,6 +77,15 @@ public final class RecordWriter {
                 .endResentSeqNum(endResentSeqNum)
                 .firstUnwrittenSeqNum(firstUnwrittenSeqNum);
         appendRecord(body, body.capacity());
+    }
+
+    void appendInboundTime(int sessionId, int sessionEpoch, long sendingTimeNs) {
+        InboundTimeEncoder message = new InboundTimeEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .sessionEpoch(sessionEpoch)
+                .sendingTimeNs(sendingTimeNs);
+        records.append(buffer, 0, message.limit());
     }
 
     void appendOrderRateState(int sessionId, long emptyTimeNs) {
