@@ -6,6 +6,7 @@ import static io.holdfast.simulation.SessionVenue.getField;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
@@ -14,8 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Like QuickFIX C++, the broker raises its expected MsgSeqNum for the Logout of each refused Logon, whatever its number. */
+/** Like QuickFIX C++, the broker raises its expected MsgSeqNum for every Logout, whatever that Logout's number. */
 class CountedLogoutScenarioTest {
+    /** More than the buffers of a socket hold. */
+    private static final int BACKLOG_FILL_COUNT = 4000;
+
     private final SessionVenue venue = new SessionVenue(Policy.NONE);
     private int expectedSeqNum = 3;
 
@@ -135,6 +139,97 @@ class CountedLogoutScenarioTest {
         List<String> fills = recoverFills(PRIMARY);
 
         KnownIssue.expectFailure("CumQty of the fills", () -> assertEachFillArrives(fills));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "5", "A"})
+    void sendsTheLogoutAfterTheResend(String cause) {
+        startBlockedResend();
+
+        if (cause.equals("drain")) {
+            startDrain();
+        } else {
+            venue.broker.sendMessage(cause, cause.equals("A") ? "98=0|108=30" : "58=Bye");
+        }
+        venue.runForMs(2000);
+        venue.broker.setReadEnabled(true);
+
+        venue.waitForMessage("35=5");
+        assertThat(countFillsBeforeLogout()).isEqualTo(BACKLOG_FILL_COUNT);
+    }
+
+    @Test
+    void sendsTheLogoutOfADrainAfterAResendWhoseRequestIsOnItsWay() {
+        logOnAfterFills(3);
+
+        startDrain();
+        venue.runForMs(500);
+        venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
+
+        venue.waitForMessage("35=5");
+        assertThat(countFillsBeforeLogout()).isEqualTo(3);
+    }
+
+    @Test
+    void drainsABrokerThatDoesNotAskForItsGap() {
+        logOnAfterFills(3);
+
+        startDrain();
+        venue.runForMs(1500);
+
+        assertThat(venue.broker.listMessages("35=5")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "stop", "disable"})
+    void closesWithoutALogoutIfTheResendCannotEnd(String cause) {
+        startBlockedResend();
+        // The resend would take about 40 s, with too much progress for the timeout of a slow reader.
+        venue.simulator
+                .getNetwork()
+                .setLinkConditions(
+                        venue.primary, venue.broker.getNode(), LinkConditions.IDEAL.withBitsPerSecond(200_000));
+        venue.broker.setReadEnabled(true);
+
+        switch (cause) {
+            case "drain" -> startDrain();
+            case "stop" ->
+                venue.primary.execute(() -> venue.cluster.gateways.getFirst().requestShutdown(() -> {}));
+            default -> venue.defineSession(venue.definition.withAccess(false, venue.definition.passwordHash()));
+        }
+        venue.runForMs(cause.equals("drain") ? 16_000 : 700);
+        venue.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL);
+
+        venue.cluster.waitUntil("the connection is closed", venue.broker::isClosed);
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
+        assertThat(countFillsBeforeLogout()).isLessThan(BACKLOG_FILL_COUNT);
+    }
+
+    private void startBlockedResend() {
+        venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=" + BACKLOG_FILL_COUNT + "|40=2|44=5|59=1");
+        expectedSeqNum = getSeqNum(venue.waitForMessage("150=5")) + 1;
+        logOnAfterFills(BACKLOG_FILL_COUNT);
+        venue.broker.setReadEnabled(false);
+        venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
+        venue.runForMs(1000);
+    }
+
+    private void logOnAfterFills(int fillCount) {
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(fillCount);
+        venue.logOn(PRIMARY);
+    }
+
+    private void startDrain() {
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 90);
+    }
+
+    private long countFillsBeforeLogout() {
+        return venue.listAllMessages().stream()
+                .takeWhile(message -> !message.contains("|35=5|"))
+                .filter(message -> message.contains("|150=F|"))
+                .count();
     }
 
     /** Sends a Logon with too low a MsgSeqNum, and returns the MsgSeqNum of its Logout. */

@@ -68,6 +68,10 @@ final class ScriptedBroker implements ConnectionHandler {
         sendLogon(fields);
     }
 
+    SimulatedNode getNode() {
+        return node;
+    }
+
     int getNextSeqNum() {
         return lastSeqNum + 1;
     }

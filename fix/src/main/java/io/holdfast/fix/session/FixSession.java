@@ -220,18 +220,33 @@ public final class FixSession {
         }
     }
 
-    /** Completes a logout or a reset that waited for answers. Returns true while it still waits. */
+    /**
+     * Completes a logout or a reset that waited for answers. Returns true while it still waits. A Logout also waits for a resend; a move
+     * or a disabled session cannot, and ends without a Logout.
+     */
     public boolean continueEnding(long nowNs) {
         if (state != State.ENDING || host.hasUnansweredRequests()) {
             return state == State.ENDING;
         }
         lastResponseNs = Math.min(lastResponseNs, nowNs);
-        if (nowNs - lastResponseNs < getMassAnswerTimeoutNs() && host.pollUnfinishedAnswers()) {
+        boolean mayWait = nowNs - lastResponseNs < getMassAnswerTimeoutNs();
+        if (mayWait && host.pollUnfinishedAnswers()) {
             return true;
         }
         if (resetLogon != null) {
             state = State.ENDED;
             host.restartSession(resetLogon, resetLogonBytes);
+            return false;
+        }
+        // An engine that counts a Logout ahead of its gap, such as QuickFIX C++, never asks for the gap's first message
+        // again.
+        if (!isResetDue && host.mayBrokerHaveGap()) {
+            if (host.isResending() && (mayWait || endReason != DisconnectReason.LOGOUT_BY_VENUE)) {
+                return true;
+            }
+            host.cancelResends();
+            logoutSentNs = this.nowNs;
+            endSession();
             return false;
         }
         if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {

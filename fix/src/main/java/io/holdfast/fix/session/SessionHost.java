@@ -33,6 +33,12 @@ public interface SessionHost extends GapQueueBudget {
     /** Tells whether {@code logon} has the session's current username and password. */
     boolean hasCredentials(FixMessage logon);
 
+    /** Tells whether the broker has asked for messages that are not yet resent, or may be about to ask for some. */
+    boolean mayBrokerHaveGap();
+
+    /** Serves no ResendRequest any more. */
+    void cancelResends();
+
     /** Tells whether a slow reader may not yet have seen the last message. */
     boolean mayHaveUnreadOutput();
 

@@ -226,6 +226,16 @@ final class Transcript implements SessionHost {
     }
 
     @Override
+    public boolean mayBrokerHaveGap() {
+        return isResending;
+    }
+
+    @Override
+    public void cancelResends() {
+        isResending = false;
+    }
+
+    @Override
     public boolean hasUnansweredRequests() {
         return hasUnansweredRequests;
     }

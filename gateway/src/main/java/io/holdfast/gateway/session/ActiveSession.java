@@ -51,6 +51,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Longer than most elections, after which no report should wait for a record. */
     private static final long MIN_OUTAGE_NS = 250_000_000L;
 
+    /** A broker that has sent nothing this long after the Logon reply lacks no message before it. */
+    private static final long RESEND_REQUEST_TIMEOUT_NS = 1_000_000_000L;
+
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -90,6 +93,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private byte[] restartLogonBytes = {};
     private long nextWatermarkNs;
     private int reconnectTimeoutS;
+    private long replyTimeNs;
+    private boolean awaitsFirstInput = true;
 
     private enum State {
         CONNECTED,
@@ -315,6 +320,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                                 entry.wasLastLogonUnanswered()))
                 && logonResolver.announceReply()) {
             logonGate.open();
+            replyTimeNs = clock.getNowNs();
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
         if (socket.isInputSuspended()) {
@@ -357,6 +363,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             outbound.recordOutage(client.getLeaderlessNs() >= MIN_OUTAGE_NS || client.getStallNs() >= MAX_ELECTION_NS);
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
+        if (protocol.canAcceptMessage() && !logonGate.isClosed() && !socket.isInputSuspended()) {
+            awaitsFirstInput &= nowNs - replyTimeNs < RESEND_REQUEST_TIMEOUT_NS;
+        }
         orders.loadOlderOrders();
         if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
             orders.reloadIfNeeded();
@@ -400,6 +409,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
+        awaitsFirstInput = false;
         long sendingTimeNs = message.getTimestampNs(Tags.SENDING_TIME);
         outbound.setInboundSendingTimeNs(sendingTimeNs);
         if (message.getMsgType() != MsgTypes.LOGOUT) {
@@ -427,6 +437,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onGarbledInput(boolean oversized) {
+        awaitsFirstInput = false;
         admission.onInvalidInput(/* isGarbled= */ true, clock.getNowNs());
         logOutIfFlooding();
         if (oversized) {
@@ -518,6 +529,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public boolean isResending() {
         return !resender.isIdle();
+    }
+
+    @Override
+    public boolean mayBrokerHaveGap() {
+        return resender.hasUnservedRequest() || (awaitsFirstInput && delivery.hasGap());
+    }
+
+    @Override
+    public void cancelResends() {
+        resender.cancelResends();
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Resender implements Fetch {
     private final ResendItemDecoder item = new ResendItemDecoder();
     private boolean fetching;
     private boolean isCancelled;
+    private boolean hasCancelledRequest;
 
     // The bounds of the stored messages that were queued for the socket.
     private long firstResentSeqNum = Long.MAX_VALUE;
@@ -89,6 +90,11 @@ final class Resender implements Fetch {
         return ranges.isEmpty();
     }
 
+    /** Tells whether the broker waits for a range, which may be cancelled. */
+    boolean hasUnservedRequest() {
+        return hasCancelledRequest || ranges.stream().anyMatch(range -> !range.isUnrequested);
+    }
+
     boolean isFull() {
         return ranges.size() >= MAX_QUEUED_RANGES;
     }
@@ -130,6 +136,10 @@ final class Resender implements Fetch {
     /** Serves no range any more. */
     void cancelResends() {
         isCancelled = true;
+        hasCancelledRequest = hasUnservedRequest();
+        if (hasCancelledRequest) {
+            delivery.stopTracking();
+        }
         ranges.clear();
     }
 

@@ -13,10 +13,14 @@ import java.util.SequencedMap;
 public final class SessionMover {
     private static final long LOGOUT_INTERVAL_NS = 4_000_000L;
 
+    /** For how long the moves wait for their brokers' resends. With the 40 s after a Logout, it is below the minute of {@code drain-gateway}. */
+    private static final long RESEND_TIMEOUT_NS = 15_000_000_000L;
+
     private final SequencedMap<ActiveSession, SessionMove> pendingMoves = new LinkedHashMap<>();
     private final ArrayDeque<AnnouncedMove> announcedMoves = new ArrayDeque<>();
     private final RecordStream records;
     private long nextLogoutNs = Long.MIN_VALUE;
+    private long resendDeadlineNs;
 
     private record AnnouncedMove(ActiveSession session, SessionMove move, long recordPosition) {}
 
@@ -38,10 +42,16 @@ public final class SessionMover {
 
     void logOutNextIfDue(boolean hasLeader, long nowNs) {
         logOutThrough(records.getCommittedPosition());
+        if (!hasLeader || !hasPendingMoves()) {
+            resendDeadlineNs = nowNs + RESEND_TIMEOUT_NS;
+        }
         if (hasLeader && hasPendingMoves() && nowNs >= nextLogoutNs) {
             nextLogoutNs = nowNs + LOGOUT_INTERVAL_NS;
             Map.Entry<ActiveSession, SessionMove> next = pendingMoves.pollFirstEntry();
-            if (next.getKey().tryAnnounceMove(next.getValue())) {
+            boolean awaitsResend = nowNs - resendDeadlineNs < 0
+                    && next.getKey().isConnected()
+                    && next.getKey().mayBrokerHaveGap();
+            if (!awaitsResend && next.getKey().tryAnnounceMove(next.getValue())) {
                 announcedMoves.add(new AnnouncedMove(
                         next.getKey(),
                         next.getValue(),

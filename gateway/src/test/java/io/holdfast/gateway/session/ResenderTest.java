@@ -197,7 +197,6 @@ class ResenderTest {
 
         fixture.disableSession(0);
 
-        broker.expectMessage("35=5");
         broker.expectDisconnect();
     }
 
