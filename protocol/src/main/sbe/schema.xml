@@ -266,6 +266,14 @@
     <field name="resolution" id="3" type="LogonResolution"/>
   </sbe:message>
 
+  <!-- Authenticated Logons with rising numbers have failed on a session with a scheduled reset. -->
+  <sbe:message name="LogonSeries" id="17" sinceVersion="4">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="firstSeqNum" id="2" type="int64"/>
+    <field name="firstTimeNs" id="3" type="int64" description="The SendingTime of the first Logon"/>
+    <field name="lastSeqNum" id="4" type="int64"/>
+  </sbe:message>
+
   <!-- Numbers the reports through reportIndex, then one local message if seqNum is not 0. With seqNum 0 it is a watermark. A repeat changes nothing. -->
   <sbe:message name="SequenceRecord" id="3">
     <field name="sessionId" id="1" type="int32"/>

@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.LogonSeriesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRateStateDecoder;
@@ -180,6 +181,8 @@ final class BatchApplier {
                     state.failoverDelays.addDelay(buffer, offset);
                 }
             }
+            case LogonSeriesDecoder.TEMPLATE_ID ->
+                state.logons.applySeries(new LogonSeriesDecoder().wrapAndApplyHeader(buffer, offset, header));
             case InboundTimeDecoder.TEMPLATE_ID ->
                 state.numbering.applyInboundTime(
                         clientId, new InboundTimeDecoder().wrapAndApplyHeader(buffer, offset, header));

@@ -21,6 +21,7 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.LogonSeriesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
@@ -69,6 +70,7 @@ public final class MessageValidator {
                 OrderRequestDecoder.class,
                 LogonDecoder.class,
                 ResolveLogonDecoder.class,
+                LogonSeriesDecoder.class,
                 SequenceRecordDecoder.class,
                 JournalMarkDecoder.class,
                 OrderRateStateDecoder.class,

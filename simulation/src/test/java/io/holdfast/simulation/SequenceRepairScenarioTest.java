@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.SessionVenue.BACKUP;
 import static io.holdfast.simulation.SessionVenue.PRIMARY;
+import static io.holdfast.simulation.SessionVenue.getField;
 import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,13 +58,81 @@ class SequenceRepairScenarioTest {
 
         venue.broker.tryLogOn(PRIMARY, 3, "141=N");
 
-        String reply = venue.waitForMessage("56=S0");
-        if (isGatewayRestarted) {
-            KnownIssue.expectFailure(
-                    "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
-        } else {
-            assertThat(reply).contains("|35=A|", "|34=1|");
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=1|");
+    }
+
+    @Test
+    void acceptsABrokerAtTheBackupWhoseLogonsAfterAScheduledResetFailedAtThePrimary() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        for (int seqNum = 1; seqNum <= 2; seqNum++) {
+            venue.broker.tryLogOn(PRIMARY, seqNum, "789=0");
+            venue.runForMs(1000);
         }
+
+        venue.broker.tryLogOn(BACKUP, 3, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=3|");
+    }
+
+    @Test
+    void acceptsABrokerWhoseLogonsAfterAScheduledResetWereNeverRead() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.primary.pause();
+        for (int seqNum = 1; seqNum <= 2; seqNum++) {
+            venue.broker.tryLogOn(PRIMARY, seqNum, "141=N");
+            venue.runForMs(1000);
+        }
+
+        venue.broker.tryLogOn(BACKUP, 3, "141=N");
+
+        String reply = venue.waitForMessage("56=S0");
+        KnownIssue.expectFailure(
+                "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
+    }
+
+    @Test
+    void takesNoRecordedLogonForAScheduledResetOnceItsSeriesWasTooLow() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.broker.tryLogOn(PRIMARY, 1, "789=0");
+        venue.waitForMessage("35=5");
+        venue.broker.tryLogOn(PRIMARY, 2, "141=N");
+        assertThat(venue.waitForMessage("35=5")).contains("MsgSeqNum too low");
+        venue.closeDay();
+
+        venue.broker.tryLogOn(BACKUP, 3, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void numbersUnwrittenRejectsAndNoticesFromTheOperatorsNumber(int seqNum) {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.pauseMatchers();
+        venue.runForMs(1000);
+        venue.broker.sendMessage("D", "11=REFUSED|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(100);
+        venue.broker.closeConnection();
+        venue.runForMs(2000);
+        venue.endFaults();
+        venue.runForMs(500);
+        assertThat(venue.trySetSequenceNumbers(1, seqNum)).isTrue();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "789=" + seqNum);
+        venue.runForMs(1000);
+
+        assertThat(venue.listAllMessages())
+                .filteredOn(message -> !message.contains("|35=4|"))
+                .map(message -> getSeqNum(message) - seqNum + " " + getField(message, 35) + getField(message, 150))
+                .containsExactlyInAnyOrder("0 j", "1 86", "2 A", "3 84");
+        assertThat(venue.waitForMessage("35=j")).contains("|97=Y|");
     }
 
     @ParameterizedTest

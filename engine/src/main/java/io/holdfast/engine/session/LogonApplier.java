@@ -25,6 +25,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.LogonOutcome;
+import io.holdfast.protocol.sbe.LogonSeriesDecoder;
 import io.holdfast.protocol.sbe.LogonStep;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 
@@ -77,7 +78,19 @@ public final class LogonApplier {
         } else if (outcome == LogonOutcome.REFUSED_INVALID || outcome == LogonOutcome.REFUSED_RESET_DUE) {
             outcomeSeqNum = numberLogout(clientId, logon, replySeqNum);
         }
+        if (outcome == LogonOutcome.REFUSED_INVALID
+                && logon.invalid() != Flag.TRUE
+                && rules.getStep(logon) != LogonStep.SINGLE) {
+            // Its numbers are wrong, so they prove no reset.
+            table.failedLogons.discardSeries(sessionId, logon.sendingTimeNs());
+        }
         recordOutcome(sessionId, clientId, logon.logonId(), outcome, outcomeSeqNum);
+    }
+
+    public void applySeries(LogonSeriesDecoder series) {
+        if (table.version.isAtLeast(ClusterVersion.V4) && directory.hasSession(series.sessionId())) {
+            table.failedLogons.addSeries(series);
+        }
     }
 
     /** A repeat from a journal replay changes nothing. */

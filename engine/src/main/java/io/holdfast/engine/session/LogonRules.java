@@ -103,10 +103,7 @@ final class LogonRules {
     /** A broker that has reset may be above 1 too, after attempts that failed. */
     private boolean hasMissedReset(LogonDecoder logon) {
         long nextInboundSeqNum = rows.getValue(logon.sessionId(), NEXT_INBOUND_SEQ_NUM);
-        long firstSeqNum = logon.firstAttemptSeqNum() > 0
-                        && logon.firstAttemptTimeNs() > rows.getValue(logon.sessionId(), LOGON_SENDING_TIME_NS)
-                ? logon.firstAttemptSeqNum()
-                : logon.inboundSeqNum();
+        long firstSeqNum = table.failedLogons.findFirstSeqNum(logon);
         return getStep(logon) != LogonStep.SINGLE && nextInboundSeqNum > 1 && firstSeqNum >= nextInboundSeqNum;
     }
 

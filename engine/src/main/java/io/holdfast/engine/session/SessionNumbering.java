@@ -244,7 +244,10 @@ public final class SessionNumbering {
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
         }
         if (nextOutboundSeqNum != 0) {
+            UndeliveredRuns undelivered = runs.findUndeliveredRuns(sessionId, table.getDeliveredReportIndex(sessionId));
             restartNumbering(sessionId, nextOutboundSeqNum);
+            // Only the runs of cluster version 4 are marked as local messages, so earlier versions number nothing here.
+            renumberRuns(sessionId, undelivered);
             clearLogoutCount(sessionId);
             table.outOfSequenceLogouts.clearLogouts(sessionId);
             // Closing an orphaned session keeps a later journal replay from moving the new frontier.
@@ -402,16 +405,20 @@ public final class SessionNumbering {
         if (table.isResetDeferred(sessionId)) {
             UndeliveredRuns undelivered = table.findRunsToRenumber(sessionId);
             dropRuns(sessionId);
-            long firstSeqNum = table.getNextSeqNum(sessionId);
-            runs.renumberRuns(
-                    sessionId,
-                    undelivered,
-                    reportIndex -> numberReports(sessionId, reportIndex),
-                    () -> rows.addValue(sessionId, NEXT_SEQ_NUM, 1) - 1);
-            unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
+            renumberRuns(sessionId, undelivered);
             completeReset(sessionId, table.getEpoch(sessionId) - 1);
             table.provisionalLogons.onResetCompleted(sessionId);
         }
+    }
+
+    private void renumberRuns(int sessionId, UndeliveredRuns undelivered) {
+        long firstSeqNum = table.getNextSeqNum(sessionId);
+        runs.renumberRuns(
+                sessionId,
+                undelivered,
+                reportIndex -> numberReports(sessionId, reportIndex),
+                () -> rows.addValue(sessionId, NEXT_SEQ_NUM, 1) - 1);
+        unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
     }
 
     private void dropRuns(int sessionId) {

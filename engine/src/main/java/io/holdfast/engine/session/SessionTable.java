@@ -58,6 +58,7 @@ public final class SessionTable {
     final OutagePhases outagePhases;
     final EarlyLogoutCounts earlyLogoutCounts;
     final OutOfSequenceLogouts outOfSequenceLogouts;
+    final FailedLogons failedLogons;
     final ActiveVersion version;
 
     /** By client: whether it has committed nothing since its ClientLost. */
@@ -90,6 +91,7 @@ public final class SessionTable {
         this.brokerClocks = new BrokerClocks(memory, rows);
         this.outagePhases = new OutagePhases(memory);
         this.earlyLogoutCounts = new EarlyLogoutCounts(memory);
+        this.failedLogons = new FailedLogons(memory, rows);
         this.outOfSequenceLogouts = new OutOfSequenceLogouts(memory);
     }
 

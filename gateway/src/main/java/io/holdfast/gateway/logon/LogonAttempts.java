@@ -1,6 +1,8 @@
 package io.holdfast.gateway.logon;
 
 import io.holdfast.fix.session.LogonRequest;
+import io.holdfast.gateway.session.RecordWriter;
+import io.holdfast.protocol.Messages;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -8,12 +10,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * first shows whether the broker has made a scheduled reset.
  */
 final class LogonAttempts {
-    /** The attempts in between went to the broker's other addresses. */
-    private static final int MAX_SEQ_NUM_STEP = 8;
-
     private record Series(LogonRequest firstLogon, long lastSeqNum) {
         boolean isContinuedBy(long seqNum) {
-            return seqNum > lastSeqNum && seqNum - lastSeqNum <= MAX_SEQ_NUM_STEP;
+            return seqNum > lastSeqNum && seqNum - lastSeqNum <= Messages.MAX_LOGON_SERIES_STEP;
         }
     }
 
@@ -27,6 +26,15 @@ final class LogonAttempts {
             seriesBySessionId.put(sessionId, new Series(firstLogon, logon.seqNum()));
         }
         return firstLogon;
+    }
+
+    /** Puts the session's series, if any, in the record stream, so that it outlasts this process. */
+    void recordSeries(int sessionId, RecordWriter recordWriter) {
+        Series series = seriesBySessionId.get(sessionId);
+        if (series != null) {
+            recordWriter.appendLogonSeries(
+                    sessionId, series.firstLogon().seqNum(), series.firstLogon().sendingTimeNs(), series.lastSeqNum());
+        }
     }
 
     void removeSeries(int sessionId) {

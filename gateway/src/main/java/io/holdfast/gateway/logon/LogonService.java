@@ -264,6 +264,11 @@ public final class LogonService {
                     pending.logonId,
                     LogonResolution.ABANDONED);
         }
+        if (pending.claim != null
+                && pending.claim.entry().getDefinition().resetAtEndOfDay()
+                && client.getActiveVersion() >= ClusterVersion.V4) {
+            attempts.recordSeries(pending.claim.entry().getSessionId(), recordWriter);
+        }
         metrics.recordDisconnect(reason);
         if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
             LOG.info("Refused a Logon of {} from {}: {}", pending.sessionName, pending.socket.getRemoteHost(), reason);

@@ -6,6 +6,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.InboundTimeEncoder;
 import io.holdfast.protocol.sbe.LogonResolution;
+import io.holdfast.protocol.sbe.LogonSeriesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
@@ -40,6 +41,17 @@ public final class RecordWriter {
                 .resolution(resolution)
                 .limit();
         records.append(buffer, 0, length);
+    }
+
+    /** Requires cluster version 4. */
+    public void appendLogonSeries(int sessionId, long firstSeqNum, long firstTimeNs, long lastSeqNum) {
+        LogonSeriesEncoder series = new LogonSeriesEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .firstSeqNum(firstSeqNum)
+                .firstTimeNs(firstTimeNs)
+                .lastSeqNum(lastSeqNum);
+        records.append(buffer, 0, series.limit());
     }
 
     /** Starts a watermark, whose other fields the caller may then set. */
