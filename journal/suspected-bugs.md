@@ -53,4 +53,8 @@ Models that tested or read the system left these leads without running them. The
 | Several old disks, a second `format`, a version 1 log's torn batch, a diverging leader's last second, a majority of wrong clocks | Stated limits, unchanged. | Not tried |
 | Seeds 6004847 and 7098103 failed once | A seed replays only on its commit, which is not known. | Not tried |
 | A refused Logon that commits late takes over a live connection | Not reproduced with the matcher paused for 0.5, 1.5 and 3 s. The session stayed logged on, and its order open. | Cluster |
+| A leader change delays cancel-on-disconnect if the only gateway is lost | True, and left: 5.6 s for 3 s. Without any batch, a follower cannot tell a lost gateway from a leader that hears it but cannot commit, and firing for the second would cancel a live session's orders. No order can arrive meanwhile. | Cluster, `GatewayLossScenarioTest.firesAtTheTimeoutAcrossALeaderChangeWithoutAnyGateway` |
+| A shutdown's Logout follows a drain's timeout that was committed unknown to the gateway | No wrong cancel. Of 100 sessions, 97 got the shutdown's Logout. Of the 48 that logged on after 9 s, 27 still had their order, as after a stop in any drain. Every order was cancelled 6 s after the timeout. | Cluster |
+| The backup closes an invalid Logon without a Logout | [Fixed](bug-invalid-logon-at-backup-gets-no-logout.md). | Cluster |
+| Requests get no outcome across a scheduled reset | True only for those that no gateway has read. With a gateway paused over the close, all 472 had an outcome if it resumed first. After a Logon at the backup, 422 of 450 had none, and none of them executed. The backup cannot know of them, and a reset ends all resends. Real partitions were not tried. | Cluster, `SequenceRepairScenarioTest.answersARequestThatAPausedGatewayHasNotReadAtAScheduledReset` |
 | `backup` retries wrongly when its snapshot is replaced | The retry was not reached. A backup that was paused across two snapshots lost its link and exited with 3, and `verify-backup` refused its directory. | Cluster |

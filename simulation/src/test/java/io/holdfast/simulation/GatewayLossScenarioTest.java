@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,25 @@ class GatewayLossScenarioTest {
         assertThat(countRestingOrders()).isOne();
         venue.runForMs(200);
         assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
+    void firesAtTheTimeoutAcrossALeaderChangeWithoutAnyGateway() {
+        venue.primary.pause();
+        venue.backup.pause();
+        venue.runForMs(2500);
+        cluster.findLeader().orElseThrow().node.kill();
+
+        venue.runForMs(600);
+        long restingOrderCount = countRestingOrders();
+        venue.runForMs(3000);
+
+        assertThat(countRestingOrders()).isZero();
+        KnownIssue.expectFailure(
+                "orders after the timeout",
+                () -> assertThat(restingOrderCount)
+                        .as("orders after the timeout")
+                        .isZero());
     }
 
     @Test

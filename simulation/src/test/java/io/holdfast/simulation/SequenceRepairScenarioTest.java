@@ -95,6 +95,26 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void answersARequestThatAPausedGatewayHasNotReadAtAScheduledReset() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.primary.pause();
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.closeDay();
+        venue.broker.tryLogOn(BACKUP, 1, "141=N");
+        venue.waitForMessage("35=A");
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        KnownIssue.expectFailure(
+                "outcomes of C",
+                () -> assertThat(venue.broker.listMessages("11=C"))
+                        .as("outcomes of C")
+                        .isNotEmpty());
+    }
+
+    @Test
     void takesNoRecordedLogonForAScheduledResetOnceItsSeriesWasTooLow() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.broker.closeConnection();
