@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The live and the archived {@code audit} of a fill that a refused Logon has numbered, and a reset numbers again. */
+/** The live and the archived {@code audit} of a fill that a Logon has numbered without sending it, and a reset numbers again. */
 class AuditAfterResetTest {
     @AutoClose
     private final TestCluster cluster = TestCluster.startCluster(1, 1, "");
@@ -39,9 +39,9 @@ class AuditAfterResetTest {
             seller.logOn(cluster.getFixAddress(0));
             seller.expectResponse(Orders.formatSell("S", symbol, 1, "5"), "150=0");
             seller.expectMessage("150=F");
-            buyer.setNextSeqNum(1);
-            buyer.sendLogon(cluster.getFixAddress(0), "108=30");
-            assertThat(buyer.expectMessage("35=5").getValue(58)).contains("too low");
+            buyer.logOn(cluster.getFixAddress(0));
+            buyer.logOut();
+            cluster.waitUntilLoggedOut(session);
         }
     }
 
@@ -133,7 +133,7 @@ class AuditAfterResetTest {
 
     private FixClient logOnWithOldNumbers() {
         FixClient buyer = new FixClient(session);
-        buyer.setNextSeqNum(4);
+        buyer.setNextSeqNum(6);
         buyer.logOn(cluster.getFixAddress(0));
         return buyer;
     }
