@@ -232,8 +232,10 @@ public final class GatewayNode implements Agent {
         logons.doWork(nowNs);
         records.doWork(nowNs);
         client.setMayHaveCancels(
-                copyLinks.hasUncommittedRequests() || scheduler.hasUncommittedCloses(),
-                scheduler.hasSettlingSessions());
+                copyLinks.hasUncommittedRequests()
+                        || scheduler.hasUncommittedCloses()
+                        || scheduler.hasSettlingSessions(),
+                scheduler.pollOverdueSessions(client.isLimitedToRecords() && client.getLeaderlessNs() == 0));
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);
         workCount += scheduler.doWork(nowNs);

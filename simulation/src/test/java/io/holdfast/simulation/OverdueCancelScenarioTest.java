@@ -1,6 +1,7 @@
 package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
@@ -13,6 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Order X must be cancelled during an outage, and sells arrive at the other gateway every 10 ms across its end. */
 class OverdueCancelScenarioTest {
     private static final int REPAIR_INDEX = 50;
+
+    /** The sells of 5 s. */
+    private static final int MAX_REFUSED_SELL_COUNT = 500;
 
     private Runnable repairAction = () -> {};
     private IntConsumer stepAction = _ -> {};
@@ -159,6 +163,25 @@ class OverdueCancelScenarioTest {
         };
 
         KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesTradingAlthoughAWrongClockMakesLaterCancelsLookOverdue(boolean isGatewayClockWrong) {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ true);
+        if (isGatewayClockWrong) {
+            venue.primary.shiftWallClock(-60 * SECOND_NS);
+        } else {
+            venue.cluster.matchers.forEach(matcher -> matcher.node.shiftWallClock(60 * SECOND_NS));
+        }
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        repairAction = () -> venue.cluster.matchers.forEach(
+                matcher -> venue.simulator.getNetwork().partition(matcher.node, venue.primary));
+        stepAction = _ -> sendFutileCancels(1);
+
+        assertNoSellTrades();
+
+        assertThat(venue.getSeller().listMessages("35=j").size()).isLessThan(MAX_REFUSED_SELL_COUNT);
     }
 
     private void startOutageWithSlowBacklog() {

@@ -39,6 +39,9 @@ public final class SessionScheduler {
     /** For each finished session, a position of the record stream at or after its closing record, until that is committed. */
     private final LongArrayQueue closingPositions = new LongArrayQueue();
 
+    /** The unfinished ones of the sessions that were settling when the leader began to wait for records. Null outside that wait. */
+    private @Nullable ArrayList<ActiveSession> overdueSessions;
+
     private @Nullable SessionMove drain;
     private int connectedCount;
     private int timerCursor;
@@ -88,6 +91,23 @@ public final class SessionScheduler {
     /** Tells whether a connection has ended whose closing record {@link #hasUncommittedCloses} does not cover yet. */
     public boolean hasSettlingSessions() {
         return sessions.size() > connectedCount;
+    }
+
+    /**
+     * Like {@link #hasSettlingSessions}, but without the connections that have ended since {@code isLeaderWaiting} became true.
+     * That wait delays their requests, so each of them could otherwise prolong it until the next one ends.
+     */
+    public boolean pollOverdueSessions(boolean isLeaderWaiting) {
+        if (!isLeaderWaiting) {
+            overdueSessions = null;
+            return hasSettlingSessions();
+        }
+        if (overdueSessions == null) {
+            overdueSessions = new ArrayList<>(sessions);
+            overdueSessions.removeIf(ActiveSession::isConnected);
+        }
+        overdueSessions.removeIf(ActiveSession::isFinished);
+        return !overdueSessions.isEmpty();
     }
 
     public boolean hasSessions() {

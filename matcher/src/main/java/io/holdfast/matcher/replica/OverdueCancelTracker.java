@@ -18,6 +18,14 @@ final class OverdueCancelTracker {
     /** Bounds the wait for proposed copies, which may be those of a cut-off gateway's later cancels. */
     private static final long COPY_COMMIT_TIMEOUT_NS = 1_000_000_000L;
 
+    /**
+     * Copies whose age varies by at most this much for {@link #STEADY_AGE_TIMEOUT_NS} are applied at the rate at which they
+     * were received, so they are no shrinking backlog. A wrong clock makes a cut-off gateway's later cancels look overdue.
+     */
+    private static final long MAX_AGE_CHANGE_NS = 200_000_000L;
+
+    private static final long STEADY_AGE_TIMEOUT_NS = 1_000_000_000L;
+
     private final GatewayLiveness liveness;
     private final Clock clock;
 
@@ -36,6 +44,11 @@ final class OverdueCancelTracker {
     /** A copy is overdue if its request was received before this time. */
     private long cutoffEpochNs;
 
+    /** A copy's age, plus the unknown offset between its gateway's clock and the monotonic one. */
+    private long steadyAgeNs;
+
+    private long steadyAgeStartNs;
+
     OverdueCancelTracker(GatewayLiveness liveness, Clock clock) {
         this.liveness = liveness;
         this.clock = clock;
@@ -44,6 +57,7 @@ final class OverdueCancelTracker {
     void startWaiting(long nowNs) {
         isWaiting = true;
         startNs = nowNs;
+        steadyAgeStartNs = nowNs;
         advanceCutoff(nowNs);
     }
 
@@ -54,7 +68,15 @@ final class OverdueCancelTracker {
     }
 
     void onCopyApplied(long receiveTimeNs) {
-        if (receiveTimeNs < cutoffEpochNs) {
+        if (receiveTimeNs >= cutoffEpochNs) {
+            return;
+        }
+        long ageNs = pollNs - receiveTimeNs;
+        if (Math.abs(ageNs - steadyAgeNs) > MAX_AGE_CHANGE_NS) {
+            steadyAgeNs = ageNs;
+            steadyAgeStartNs = pollNs;
+        }
+        if (pollNs - steadyAgeStartNs < STEADY_AGE_TIMEOUT_NS) {
             overdueCopyNs = pollNs;
         }
     }
