@@ -14,7 +14,8 @@ now takes the allowance, whatever its quantity. For the other two, a second allo
 `boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime` still saw stored refusals after 30 rounds.
 
 Only a replace below its order's quantity can end it. So the second allowance is now for those alone, and an unanswered replace passes on
-its order's quantity. That test's replaces raise the quantity, and take none of it.
+its order's quantity. That test's replaces raise the quantity, and take none of it. A model that tested this fix found that an unknown
+quantity, as behind a replace with OrderID alone, counted as 0. It now counts as unlimited.
 
 **Still open.** Refused reductions use up the second allowance. To need none, the matchers would have to decide, so a late replace would need a pending
 notice in place of 380=4. Its refusal is not stored and can be lost, which would leave that notice without an outcome. That is worse than a true refusal, and was not built.

@@ -295,11 +295,13 @@ class StorageLimitScenarioTest {
         assertThat(answer).contains("|150=5|", "|39=2|");
     }
 
-    @Test
-    void acceptsAnEndingReplaceThatNamesAnUnansweredReplace() {
+    @ParameterizedTest
+    @ValueSource(strings = {"41=A0", "37=1"})
+    void acceptsAnEndingReplaceThatNamesAnUnansweredReplace(String orderField) {
         fillOrderPartlyAndFlood();
-        List<String> replaces =
-                List.of(formatReplace("R", "A0"), formatReplace("END", "R").replace("38=20", "38=4"));
+        List<String> replaces = List.of(
+                formatReplace("R", "A0").replace("41=A0", orderField),
+                formatReplace("END", "R").replace("38=20", "38=4"));
 
         String answer = venue.exchangeMessages(heavy, 2, replaces::get).getLast();
 

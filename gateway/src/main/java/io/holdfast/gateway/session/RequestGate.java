@@ -191,16 +191,19 @@ record RequestGate(
         return Math.max(1, replace.getQuantity(Tags.ORDER_QTY));
     }
 
-    /** Returns an upper bound of the quantity of the open order that OrigClOrdID leads to, or 0 if none is known. */
-    private long findMaxOrderQuantity(FixMessage message) {
-        if (message.getLength(Tags.ORIG_CL_ORD_ID) == 0) {
-            return 0;
+    /** Returns an upper bound of the quantity of the open order that the replace names, or 0 if there is none. */
+    private long findMaxOrderQuantity(FixMessage replace) {
+        if (replace.getLength(Tags.ORIG_CL_ORD_ID) > 0) {
+            long key = computeKey(replace, Tags.ORIG_CL_ORD_ID);
+            OrderState order = new OrderState();
+            if (orders.getCache().findOrder(key, order) && order.leavesQuantity > 0) {
+                return order.orderQuantity;
+            }
+            if (unansweredIds.containsKey(key)) {
+                return unansweredIds.getMaxOrderQuantity();
+            }
         }
-        long key = computeKey(message, Tags.ORIG_CL_ORD_ID);
-        OrderState order = new OrderState();
-        return orders.getCache().findOrder(key, order) && order.leavesQuantity > 0
-                ? order.orderQuantity
-                : unansweredIds.getMaxOrderQuantity(key);
+        return mayCancelOrder(replace) ? Long.MAX_VALUE : 0;
     }
 
     private void addUnansweredId(FixMessage message) {

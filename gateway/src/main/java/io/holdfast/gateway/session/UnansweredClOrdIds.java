@@ -15,7 +15,7 @@ final class UnansweredClOrdIds {
 
     private long maxOrderQuantity;
 
-    /** {@code orderQuantity} is that of the order which {@code key} leads to, or 0 if it is unknown. */
+    /** {@code orderQuantity} is at least that of the order which {@code key} leaves open. */
     void addKey(long key, long inboundSeqNum, long orderQuantity) {
         maxOrderQuantity = entries.isEmpty() ? orderQuantity : Math.max(maxOrderQuantity, orderQuantity);
         entries.addLong(inboundSeqNum);
@@ -34,8 +34,8 @@ final class UnansweredClOrdIds {
         return countsByKey.containsKey(key);
     }
 
-    /** Returns an upper bound of the quantity that was added with {@code key}, or 0 for another key. */
-    long getMaxOrderQuantity(long key) {
-        return containsKey(key) ? maxOrderQuantity : 0;
+    /** Returns an upper bound of the quantities that were added with the current keys. */
+    long getMaxOrderQuantity() {
+        return maxOrderQuantity;
     }
 }
