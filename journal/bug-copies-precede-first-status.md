@@ -11,7 +11,9 @@ By reading, a link that survives a partition has the same effect: it first deliv
 
 **Attempt.** `OverdueCancelTracker.pollGateway` counted the last status only while `hasLink` held. That passed the unit test, and the cancel of
 `OverdueCancelScenarioTest.appliesACancelBehindAGrowingBacklogFirst` then went first too. But in `resumesTradingAlthoughAGatewayCannotCatchUp`, no order
-was accepted for 30 s. So that test seems to pass only because this bug ends the wait, and the wait for a gateway on a slow link may be longer than
-it requires. The cause was not traced. A stopped venue is worse than this race, so the change was undone.
+was accepted for 30 s. So that test passes only because this bug ends the wait. With the change, the gateway stopped asking after 9 s, with
+11 MB uncommitted. But 20 s later the matchers still had a status that asked, probably because the new one was queued behind the records and copies
+on its link of 2 Mbit/s. So whenever this race is not hit, a gateway on a slow link may keep the venue waiting for that long. A fix must first let the
+status overtake that queue, or have the leader bound the rounds itself. A stopped venue is worse than this race, so the change was undone.
 
 **Test.** `OverdueCancelTrackerTest.awaitsTheFirstStatusOfANewLink` is expected to fail.
