@@ -13,4 +13,5 @@ that takes its number.
 
 **Test.** `SequenceRepairScenarioTest.skipsNoLeaseForALogonThatWasRefusedBesideALiveConnection`.
 
-**Cost.** The next reply is then below that Logout, also if a paused gateway read the session message late.
+**Cost.** The next reply is then below that Logout. If the gateway is lost later, a takeover's reply can have that Logout's number, as a model that tested
+the fixes showed. Only the other engine has seen that Logout, so this was left.
