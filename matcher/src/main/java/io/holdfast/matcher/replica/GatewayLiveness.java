@@ -177,7 +177,7 @@ public final class GatewayLiveness {
                 clientId -> Math.max(lastHeardNs[clientId], Math.max(startNs, batchTimesNs.get(clientId))));
     }
 
-    private boolean isInOutage() {
+    boolean isInOutage() {
         return runningTimeNs - lastBatchNs >= GatewayLossGate.MIN_OUTAGE_NS;
     }
 

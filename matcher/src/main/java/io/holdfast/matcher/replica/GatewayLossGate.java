@@ -65,6 +65,9 @@ public final class GatewayLossGate {
         if (nowNs - entryNs >= MIN_OUTAGE_NS || !replica.isServing()) {
             outageEndNs = nowNs;
             overdueCancels.startWaiting(nowNs);
+        } else if (liveness.isInOutage()) {
+            // The leader's own entries do not show that any gateway is back.
+            overdueCancels.startWaiting(nowNs);
         }
         if (replica.getLastEntryIndex() != entryIndex) {
             entryIndex = replica.getLastEntryIndex();
