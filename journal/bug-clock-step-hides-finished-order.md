@@ -19,5 +19,9 @@ an entry lowers the start, before that entry's reports.
 
 **Cost.** A link whose send buffer is full at such a step is closed.
 
-**Not covered.** Times still date orders. If log time steps back across a close, an order that finished between the new time and that
-close counts for the current day at a gateway that still has it.
+**A step across a close.** A model that tested this fix found the opposite case on real processes: the lower start made the previous day's
+cached orders current again, so the notice for a reused ClOrdID described the old order. The gateway now adds every fall of the start to
+the start and to all later finish times (`describesNoOrderOfThePreviousDayAfterAClockStepAcrossTheClose`).
+
+**Not covered.** Times still date orders. By reading, an order that finished before a step back can outlast a close that follows within that step, and
+a previous day's report that arrives only after the step counts for the current day.

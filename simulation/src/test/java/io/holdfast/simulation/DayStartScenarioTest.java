@@ -91,6 +91,18 @@ class DayStartScenarioTest {
         assertNoticeInOutage("37=1", "39=4");
     }
 
+    @Test
+    void describesNoOrderOfThePreviousDayAfterAClockStepAcrossTheClose() {
+        cancelFirmOrders();
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+
+        cluster.matchers.forEach(matcher -> matcher.setClockOffset(CLOCK_STEP_NS));
+        simulator.runFor(2 * SECOND_NS);
+
+        assertNoticeInOutage("37=NONE", "39=6");
+    }
+
     /** The leader grants no window until the cancel-on-disconnect of that gateway's session has fired. */
     private void restartMatchersWithoutSecondGateway(long clockOffsetNs) {
         cluster.gateways.getLast().node.powerOff();

@@ -87,6 +87,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long sequenceLease;
     private long dayStartNs;
     private long dayEndNs;
+    private long dayShiftNs;
     private long dayEntryTerm;
     private long dayEntryIndex;
     private long leaderDirectoryVersion;
@@ -195,12 +196,20 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** Returns the start of the trading day that the leader last reported, or a value below 1. */
     public long getReportedDayStartNs() {
-        return dayStartNs;
+        return dayStartNs + dayShiftNs;
+    }
+
+    /**
+     * Returns by how much the day's start has fallen in all, as log time stepped back. The starts returned here include it, so they
+     * never fall, and an order of a closed day stays before them. It must be added to a time that is compared with them.
+     */
+    public long getDayShiftNs() {
+        return dayShiftNs;
     }
 
     /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
     public long getDayStartNs(long epochNs) {
-        return dayEndNs <= 0 ? Long.MAX_VALUE : epochNs >= dayEndNs ? dayEndNs : dayStartNs;
+        return dayEndNs <= 0 ? Long.MAX_VALUE : (epochNs >= dayEndNs ? dayEndNs : dayStartNs) + dayShiftNs;
     }
 
     /** Returns the highest cluster version that a matcher has reported as active. */
@@ -401,6 +410,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (isLatest && (matcher.state == NodeState.LEADER || matcher.state == NodeState.CANDIDATE)) {
             dayEntryTerm = status.appliedTerm();
             dayEntryIndex = status.appliedIndex();
+            if (status.dayStartNs() > 0 && status.dayStartNs() < dayStartNs) {
+                dayShiftNs += dayStartNs - status.dayStartNs();
+            }
             dayStartNs = status.dayStartNs();
             dayEndNs = status.dayEndNs();
         }

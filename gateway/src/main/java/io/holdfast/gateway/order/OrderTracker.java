@@ -39,8 +39,14 @@ public final class OrderTracker {
     private final UnsafeBuffer text = new UnsafeBuffer();
     private final LongSupplier dayStartNs;
     private final LongSupplier reportedDayStartNs;
-    /** Both supply the start of the current trading day. Only {@code dayStartNs} assumes that a close occurs on schedule. */
-    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs) {
+    private final LongSupplier dayShiftNs;
+
+    /**
+     * The first two supply the start of the current trading day, plus {@code dayShiftNs}. Only {@code dayStartNs} assumes that a
+     * close occurs on schedule.
+     */
+    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs, LongSupplier dayShiftNs) {
+        this.dayShiftNs = dayShiftNs;
         this.dayStartNs = dayStartNs;
         this.reportedDayStartNs = reportedDayStartNs;
     }
@@ -376,7 +382,8 @@ public final class OrderTracker {
 
     private void putKeyWithoutOrder(OrderCache cache, long key, OrderRequestDecoder request, long nowNs) {
         setUnreportedState(request);
-        state.finishTimeNs = Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()));
+        state.finishTimeNs =
+                Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()) + dayShiftNs.getAsLong());
         cache.removeKey(key, nowNs);
         cache.putOrder(key, state, true, nowNs);
     }
@@ -462,7 +469,8 @@ public final class OrderTracker {
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
         // An expiry is reported after the close of its day.
-        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs();
+        state.finishTimeNs =
+                report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs() + dayShiftNs.getAsLong();
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

@@ -76,7 +76,8 @@ public final class SessionFactory {
         slowReaderTimeoutNs = settings.slowReaderTimeout().toNanos();
         translator = new RequestTranslator(client::getActiveVersion, settings.regulatoryTags());
         recordWriter = new RecordWriter(records);
-        orderTracker = new OrderTracker(() -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs);
+        orderTracker = new OrderTracker(
+                () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::getDayShiftNs);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
