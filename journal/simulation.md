@@ -324,7 +324,7 @@ their fixes; the others are read from the traces.
 | 3030000659 | Product, fixed | [The log reader trusted a second read](bug-log-reader-trusts-second-read.md). |
 | 30000800, 3030001119 | Product, known issue | Cancels that name pending or refused requests [got no notice](bug-066-notice-of-another-order.md), as during the load of a session's orders. Their Logons were 0.4 s before an outage, or on a starved link. A print in the gateway confirmed it for the first: the load's last page took 10 s. `respondsToTheCancelOfARefusedReplaceDuringTheLoad` is the expected failure. |
 | 3030004820 | Product, fixed | [The gateway ignored the day's start](bug-clock-step-hides-finished-order.md) of a leader that granted no window. |
-| 3030005057 | Product, open | A leader with 9% of a CPU kept its office for 3.9 s, until its disk failed too. Requests got notices although a majority was healthy. |
+| 3030005057 | Product, open | [A leader with 9% of a CPU stayed](bug-window-limited-leader-stays.md) while requests queued for the window. |
 | 3030001477 | Checker, fixed | With its disk hung and no majority, a gateway sent a [duplicate in place of a Heartbeat](bug-031-slow-disks-stop-heartbeats.md), and then lost its journal. The checker took any reject with 43=Y for committed, and so forbade the gap fill that the interface allows for one "that was never committed". An unrequested duplicate of the previous message no longer counts (`HeldRequestCheckTest`). |
 | 3030001282 | Checker, fixed | The restarted matcher applied the copies of held cancels 0.2 s before their gateway had a leader again, so its lease of 256 stayed used and ran out. `LeaseUsage` took those outcomes as proof that the gateway's earlier records were committed. The outcome of a request with a notice no longer counts (`LeaseUsageTest`). The seed passes on c8186298 with only that change. |
 | 3030003303, 3030006298 | Product, fixed | The late responses to the audit's status requests [exhausted a lease of 256](bug-late-responses-exhaust-lease.md) with a healthy majority. They were late from overload. |
