@@ -21,6 +21,9 @@ reader assigns each expiry to the date that acknowledged its order (`ExpiryMatch
 the open day orders. If the count is not 0 at the date's end, it reads on, and exits with 3 if the next file is not available.
 A report's schema version cannot mark the imported days, because it has been 2 since cluster version 2.
 
+A first version let the archive's first date keep the expiries of the close before it. A model that tested upgrades showed them under that
+wrong date after an upgrade from 0.1.0. They are now omitted, like the rest of their day, which precedes the archive.
+
 ## Test
 
 `ReportRetentionTest.archivesExpiriesOfVersion2WithTheirOwnDay` and `DateReaderTest`. On files that 0fc5799f wrote after an upgrade from

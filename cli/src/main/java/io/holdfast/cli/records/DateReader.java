@@ -61,7 +61,7 @@ final class DateReader {
 
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
     boolean readItems(ItemDecoder.ItemHandler handler) {
-        ExpiryMatcher expiries = new ExpiryMatcher(files.getFirst().day().dayNumber() > 0);
+        ExpiryMatcher expiries = new ExpiryMatcher();
         boolean isComplete = readOwnFiles(expiries.wrapHandler(handler));
         int nextDayNumber = getLastDayNumber() + 1;
         for (ArchiveFile file : archive.listFilesAfter(getLastDayNumber())) {

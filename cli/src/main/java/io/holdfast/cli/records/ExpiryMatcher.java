@@ -20,17 +20,11 @@ final class ExpiryMatcher {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDecoder report = new ReportDecoder();
-    private final boolean hasPreviousDay;
     private long firstOrderId = Long.MAX_VALUE;
     private long lastOrderId;
     private long openDayOrderCount;
     private boolean hasLostRecord;
     private boolean hasLaterOrder;
-
-    /** Without {@code hasPreviousDay}, the date keeps the expiries of earlier orders, because no other date can have them. */
-    ExpiryMatcher(boolean hasPreviousDay) {
-        this.hasPreviousDay = hasPreviousDay;
-    }
 
     /** Returns a handler for the date's own files that passes their items to {@code handler}. */
     ItemDecoder.ItemHandler wrapHandler(ItemDecoder.ItemHandler handler) {
@@ -44,10 +38,7 @@ final class ExpiryMatcher {
                 } else {
                     removeOrderIfFinished();
                 }
-                isOfPreviousDate = hasPreviousDay
-                        && !hasLostRecord
-                        && SealedDay.isExpiry(message, 0)
-                        && report.orderId() < firstOrderId;
+                isOfPreviousDate = !hasLostRecord && SealedDay.isExpiry(message, 0) && report.orderId() < firstOrderId;
             }
             handler.onItem(message, isOfDay && !isOfPreviousDate);
         };

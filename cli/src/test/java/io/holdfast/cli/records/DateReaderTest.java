@@ -59,8 +59,8 @@ class DateReaderTest {
     }
 
     @Test
-    void keepsExpiriesOfCloseBeforeTheArchive() {
-        assertThat(readDate(new ScriptedArchive("C:1 0:3 C:3"), 0)).isEqualTo("C:1 0:3 C:3");
+    void omitsExpiriesOfCloseBeforeTheArchive() {
+        assertThat(readDate(new ScriptedArchive("C:1 0:3 C:3"), 0)).isEqualTo("0:3 C:3");
     }
 
     private static String readDate(Archive archive, int epochDay) {
