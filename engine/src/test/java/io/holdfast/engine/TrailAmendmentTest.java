@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import io.holdfast.protocol.sbe.UnsentRangeDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,22 @@ class TrailAmendmentTest {
         closeEpoch(/* epoch= */ 1, /* reportIndex= */ 2, encodeSummary(0, 0, 4));
 
         assertThat(listAllAmendments()).containsExactly("unclosed 2-?", "late 2+2", "unclosed 4-4");
+    }
+
+    @Test
+    void marksLastRecordOfCrashedGatewayAsInDoubt() {
+        session.logOn(PRIMARY);
+        session.logOn(BACKUP);
+        fixture.restartClient(PRIMARY, /* journalMark= */ 1);
+        sendLateReject(2, 0);
+        fixture.applyRequests(PRIMARY, TestMessages.encodeJournalMark(2L << Integer.SIZE));
+
+        List<String> amendments = listAllAmendments();
+
+        assertThat(amendments).startsWith("unclosed 2-?", "late 2+0").hasSize(3);
+        KnownIssue.expectFailure(
+                "numbers in doubt",
+                () -> assertThat(amendments.getLast()).as("numbers in doubt").isEqualTo("unclosed 2-3"));
     }
 
     @Test
