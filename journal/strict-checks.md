@@ -34,8 +34,8 @@ Most narrowings apply only to the simulation, which knows the time and target of
 | 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
 | 9 | A refusal that named an unreachable request | Kept. The interface lets the unreachable ClOrdID lead nowhere, so the request that named it has no order to lead to. |
 | 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock widens the tolerance only for its own pending notices, from the jump on. |
-| 11 | No time limit for sessions that delay themselves | Narrowed to runs with a slow reader. |
-| 12 | No time limit during any gateway's outage | Narrowed to the session's gateway. |
+| 11 | No time limit for sessions that delay themselves | Narrowed, also in real runs, to the sessions that read slowly or not at all. Their read times say nothing of the venue. |
+| 12 | No time limit during any gateway's outage | Narrowed to the session's gateway. A hung disk counts only while that gateway has no majority. Seeds 1 to 1,500 pass with this and with 11. |
 | 13 | Overtaken refusals, status answers and mass requests | Narrowed. A mass cancel and a BusinessMessageReject are held to the order, and a mass status answer may overtake nothing. The answer to a resent request may follow only the outcomes of copies, which the interface puts before the Logon reply and so before any resend. |
 | 14 | One move or reset allows repeats for ever | Narrowed, also in real runs: it must follow the original, unless that arrived in a resend or is a status message, which has no ID. A notice or BusinessMessageReject may be gap-filled only if the next Logon is a takeover and no resend has delivered it. |
 | 15 | A second refusal of a resent request | Narrowed: the first refusal must be a BusinessMessageReject that the next Logon may have missed. |
@@ -70,3 +70,13 @@ No seed of `bin/test` failed on these narrowings.
 | An overtaken gap-filled request without a notice | Its gateway must have had a fault of its own, and a node that may have the only copy must have been unreachable at the next Logon. |
 
 `UnsentRangeChecker` now also runs in seeds with sequence resets. The first 1,200 seeds have 55 unsent numbers, and had 12.
+
+## What is neither undone nor allowed
+
+| item | why not |
+| --- | --- |
+| Change 1 | Still not rerun. The check is one of response times at 25,000 requests/s, and the only machine had a load average of 45 to 110 on 32 cores. The known issues on storage budgets and the fair share predict late responses. |
+| Change 3 | Such an image [cannot be told from a current disk](bug-068-restored-gateway-image.md), so the seeds that restored one would fail for a known issue that has its own test. |
+| Change 12, exception 17 | After a restart, [one old disk](bug-022-one-old-disk.md) in a bare majority looks like a current one. Going on without the operator could lose an accepted order, which ranks above liveness. Each such seed is listed, and fails unless a matcher lost data. |
+| Exception 7 | A recording has only what brokers see, and `load` does not know the faults. `chaos` records when a fault starts, but not when a partition or a stop ends. The seeds check the narrow rule. |
+| Exception 12 | A paused gateway, or one that is cut off from its brokers, can send nothing. The interface lets the session move then, but states no exception to the 2 s. Narrowing the slow disk like the hung one was not tried. |

@@ -161,3 +161,7 @@ A model that wrote none of these changes read them.
 | --- | --- |
 | `StorageBudgetTest` accepts 150=8 or 380=0 for the first refused order (e794eaca) | Not accepted. The interface allows a BusinessMessageReject only without a majority. 380=0 beyond the reserve is a known issue, and the test would have passed with no reserve at all. It now orders after every 500 status requests of the same flood, and requires 150=8, the ClOrdID and the reason. |
 | `holdfast load` adds a step of its own wall clock to the TransactTime limit (71a4d112) | Not accepted. No sentence of the interface allows it, and it applied to the whole run in both directions. Since 179ecf64 the step is only printed, and the violation stays. |
+| `StorageLimitScenarioTest` after the room for cancels' fields (bd45aad9) | Accepted. Every cancel must apply again. Two tests rest fewer orders, which is their set-up: an order now takes more of the budget, and their author saw both fail without their fixes. |
+| Withheld notices as expected failures (e7e703d8) | Accepted: it only adds assertions. |
+
+The model that changed the storage budget accepted the replacement in `StorageBudgetTest` and the two corrections of checkers (8d915e08, 290a77ce).

@@ -43,7 +43,7 @@ final class DeviceFaults {
     }
 
     void hangDisk(ClusterMember member, long durationNs) {
-        timeline.markFault(member, durationNs);
+        timeline.markFault(member, 0);
         member.faults.recordNodeFault(durationNs);
         DiskFaults faults = member.node.getDisk().getFaults();
         DiskOperation[] operations = switch (random.nextInt(4)) {
@@ -52,6 +52,9 @@ final class DeviceFaults {
             default -> DiskOperation.values();
         };
         faults.hangOperations(drawPathPrefix(member, operations), operations);
+        if (member instanceof GatewayMember gateway) {
+            timeline.markOutagesWithoutMajority(gateway, durationNs);
+        }
         timeline.scheduleRepair(durationNs, faults::releaseOperations);
     }
 

@@ -16,7 +16,7 @@ class LeaseUsageTest {
     private static final int SEQUENCE_LEASE = 16;
 
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+            new SessionProfile("S", "F", false, false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
     private int cancelIndex;
 
     @BeforeEach

@@ -158,7 +158,7 @@ final class Simulation {
     }
 
     boolean mayReadSlowly(SessionProfile session) {
-        return hasSlowReaders() && session.delaysItself();
+        return session.readsSlowly();
     }
 
     boolean hasSlowReaders() {

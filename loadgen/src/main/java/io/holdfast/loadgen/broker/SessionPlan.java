@@ -70,7 +70,8 @@ record SessionPlan(
                     selfTradePreventionFirms.contains(entry.firm()),
                     role != Role.NORMAL,
                     definition != null && definition.limits().maxCancelsPerSecond() > 0,
-                    definition != null && definition.venueWide());
+                    definition != null && definition.venueWide(),
+                    role == Role.SLOW_READER || role == Role.NON_READER);
             boolean sendsNextExpected = random.nextDouble() < options.sessions().nextExpectedRatio();
             FixVersion version = definition == null ? FixVersion.FIX_4_4 : definition.fixVersion();
             plans.add(new SessionPlan(

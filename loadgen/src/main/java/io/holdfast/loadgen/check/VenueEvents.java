@@ -29,7 +29,7 @@ public interface VenueEvents {
 
         @Override
         public boolean mayDelayResponses(SessionProfile session, Interval interval) {
-            return session.delaysItself();
+            return session.readsSlowly();
         }
     }
 

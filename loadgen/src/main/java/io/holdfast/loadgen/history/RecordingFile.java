@@ -119,17 +119,25 @@ public final class RecordingFile {
         output.writeBoolean(profile.delaysItself());
         output.writeBoolean(profile.hasCancelRateLimit());
         output.writeBoolean(profile.venueWide());
+        output.writeBoolean(profile.readsSlowly());
     }
 
     private static SessionProfile readProfile(DataInput input, int version) throws IOException {
+        String name = input.readUTF();
+        String firm = input.readUTF();
+        boolean dropCopy = input.readBoolean();
+        boolean cancelOnDisconnect = input.readBoolean();
+        boolean selfTradePrevention = input.readBoolean();
+        boolean delaysItself = input.readBoolean();
         return new SessionProfile(
-                input.readUTF(),
-                input.readUTF(),
-                input.readBoolean(),
-                input.readBoolean(),
-                input.readBoolean(),
-                input.readBoolean(),
+                name,
+                firm,
+                dropCopy,
+                cancelOnDisconnect,
+                selfTradePrevention,
+                delaysItself,
                 version < 3 || input.readBoolean(),
-                version >= 3 && input.readBoolean());
+                version >= 3 && input.readBoolean(),
+                version < 4 ? delaysItself : input.readBoolean());
     }
 }

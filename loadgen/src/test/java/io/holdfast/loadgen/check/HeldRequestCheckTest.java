@@ -27,7 +27,7 @@ class HeldRequestCheckTest {
     private static final int OTHER_REASON = 99;
 
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, /* hasCancelRateLimit= */ true, false),
+            new SessionProfile("S", "F", false, false, false, false, /* hasCancelRateLimit= */ true, false, false),
             ChunkPool.createOnHeap(),
             0);
     private int nextSeqNum = 1;

@@ -13,10 +13,13 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A request is written at 1,000 ms, and its connection closes without a response. */
+/** A broker that asks for resends, and reads at full speed. A request is written at 1,000 ms, and its connection closes without a response. */
 class ResponseTimeoutTest {
     private final SessionHistory history = new SessionHistory(
-            new SessionProfile("S", "F", false, false, false, false, false, false), ChunkPool.createOnHeap(), 0);
+            new SessionProfile(
+                    "S", "F", false, false, false, /* delaysItself= */ true, false, false, /* readsSlowly= */ false),
+            ChunkPool.createOnHeap(),
+            0);
     private Event request;
 
     @BeforeEach
