@@ -11,9 +11,12 @@ report stores tag 790 or 584 in the field of OrigClOrdID, and the selector took 
 **Fix:** `OrderResolver` follows the engine's rule: a ClOrdID leads to its order until the first close after the order's end, a refused
 one until its next use, and a duplicate or a query changes nothing. It tracks only the ClOrdIDs that a response without an OrderID names.
 
+The first version bound a ClOrdID only at an event that assigns it, so a GTC order of an earlier date lost its refused replaces. A model that
+tested the fix found that. The first report that names such an order now binds its ClOrdID from the start of the trail.
+
 **Limit:** No file or listing has the time of a close, so it is taken as 1 s before the seal. If an outage begins between the two, a
 380=4 of that outage that names a finished order's ClOrdID still counts as that order's.
 
 **Test:** `OrderSelectorTest`. Both reproductions hold on real processes.
 
-**Cost:** `--cl-ord-id` reads the trail a third time if it has such a response.
+**Cost:** If the trail has such a response, `--order-id` reads it once more, and `--cl-ord-id` twice.

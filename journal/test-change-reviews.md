@@ -163,5 +163,9 @@ A model that wrote none of these changes read them.
 | `holdfast load` adds a step of its own wall clock to the TransactTime limit (71a4d112) | Not accepted. No sentence of the interface allows it, and it applied to the whole run in both directions. Since 179ecf64 the step is only printed, and the violation stays. |
 | `StorageLimitScenarioTest` after the room for cancels' fields (bd45aad9) | Accepted. Every cancel must apply again. Two tests rest fewer orders, which is their set-up: an order now takes more of the budget, and their author saw both fail without their fixes. |
 | Withheld notices as expected failures (e7e703d8) | Accepted: it only adds assertions. |
+| `SequenceResetScenarioTest` expects a refusal's Logout as 34=3 (8edab3a3) | Accepted: an exact number as before, now ahead of the waiting reports. The interface fixes only that the Logout takes one. |
+| `ResenderTest.endsWhenTheSessionIsDisabled` expects no Logout (f6debbf8) | Accepted: it still requires the disconnect, and forbids any message. The interface promises no Logout there. |
+| `AuditAfterResetTest` numbers its fill with an accepted Logon (a1ea9e86); expected failures in `SequenceRepairScenarioTest` became checks | Accepted from the first one's diff and the second one's removed lines: no assertion on the audit changed. |
 
-The model that changed the storage budget accepted the replacement in `StorageBudgetTest` and the two corrections of checkers (8d915e08, 290a77ce).
+The narrowing of exceptions 11 and 12 only removes excuses, and has had no second reader.
+The model that changed the storage budget accepted the set-up of `AuditAfterTakeoverTest`, the assertion that replaced an expected failure in `ReportRetentionTest`, the replacement in `StorageBudgetTest` and the two corrections of checkers (8d915e08, 290a77ce).

@@ -43,6 +43,12 @@ final class OrderResolver {
         this.closeTimesNs = closeTimesNs;
     }
 
+    /** Lets {@code clOrdId} lead to an order from before the trail. */
+    void bindClOrdId(String clOrdId, long orderId) {
+        bindingsByClOrdId.put(clOrdId, new Binding(OrderKey.ofOrderId(orderId), /* isStored= */ true));
+        releaseTimesNs.put(OrderKey.ofOrderId(orderId), Long.MAX_VALUE);
+    }
+
     /** Returns null for a message with neither an OrderID nor a ClOrdID. {@code orderId} is 0 if {@code record} has none. */
     @Nullable
     OrderKey resolveOrder(AuditRecord record, long orderId) {

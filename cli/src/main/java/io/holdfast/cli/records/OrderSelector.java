@@ -13,12 +13,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages of the orders that ever had a ClOrdID, or of the order with an OrderID. Either may be null. */
 final class OrderSelector {
     /** The time of a close is not listed, and its seal follows by at least this much. */
     private static final long SEAL_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final byte EXEC_TYPE_NEW = '0';
 
     private final @Nullable String clOrdId;
     private final @Nullable Long orderId;
@@ -31,6 +34,9 @@ final class OrderSelector {
 
     /** For each pending notice without an OrderID, that of its outcome. */
     private final Map<DirectBuffer, Long> orderIdsByNotice = new HashMap<>();
+
+    /** The tracked ClOrdIDs of the orders that were acknowledged before the trail begins. */
+    private final Map<String, Long> earlierOrderIdsByClOrdId = new HashMap<>();
 
     OrderSelector(@Nullable String clOrdId, @Nullable Long orderId) {
         this.clOrdId = clOrdId;
@@ -47,6 +53,10 @@ final class OrderSelector {
                 trackedClOrdIds.add(record.listClOrdIds().getLast());
             }
         }));
+        if (!trackedClOrdIds.isEmpty()) {
+            findEarlierOrders(pass);
+            earlierOrderIdsByClOrdId.forEach(resolver::bindClOrdId);
+        }
         if (clOrdId != null && !(trackedClOrdIds.isEmpty() && orderIdsByNotice.isEmpty())) {
             namedOrders.clear();
             pass.accept(createOrderFinder(trackedClOrdIds));
@@ -64,8 +74,29 @@ final class OrderSelector {
                 && (clOrdId == null || namedOrders.contains(order));
     }
 
+    /** The first report with a ClOrdID decides. OrderIDs rise, so an earlier order has a lower one than every acknowledged one. */
+    private void findEarlierOrders(Consumer<Consumer<AuditRecord>> pass) {
+        Set<String> unseenClOrdIds = new HashSet<>(trackedClOrdIds);
+        MutableLong firstOrderId = new MutableLong(Long.MAX_VALUE);
+        pass.accept(record -> {
+            List<String> clOrdIds = record.listClOrdIds();
+            if (!record.isReport() || clOrdIds.isEmpty()) {
+                return;
+            }
+            long reportOrderId = record.getOrderId();
+            if (record.wrapReport().execType() == EXEC_TYPE_NEW) {
+                firstOrderId.value = Math.min(firstOrderId.value, reportOrderId);
+            }
+            if (unseenClOrdIds.remove(clOrdIds.getLast()) && reportOrderId != 0 && reportOrderId < firstOrderId.value) {
+                earlierOrderIdsByClOrdId.put(clOrdIds.getLast(), reportOrderId);
+            }
+            unseenClOrdIds.remove(clOrdIds.getFirst());
+        });
+    }
+
     private Consumer<AuditRecord> createOrderFinder(Set<String> clOrdIdsToTrack) {
         OrderResolver passResolver = new OrderResolver(clOrdIdsToTrack, closeTimesNs);
+        earlierOrderIdsByClOrdId.forEach(passResolver::bindClOrdId);
         return record -> {
             OrderKey order = passResolver.resolveOrder(record, findOrderId(record));
             if (order != null && clOrdId != null && record.listClOrdIds().contains(clOrdId)) {

@@ -52,6 +52,19 @@ class OrderSelectorTest {
     }
 
     @Test
+    void followsRefusedReplaceOfOrderFromBeforeTheTrail() {
+        addReject("G", "B", "A");
+        addReject("H", "X", "");
+        addReport(RequestType.NEW_ORDER, '0', 2, "X", "");
+        addReport(RequestType.CANCEL, '4', 1, "C", "A");
+
+        assertThat(selectIndexes(null, 1L)).containsExactly(0, 3);
+        assertThat(selectIndexes("B", null)).containsExactly(0, 3);
+        assertThat(selectIndexes("C", null)).containsExactly(0, 3);
+        assertThat(selectIndexes(null, 2L)).containsExactly(2);
+    }
+
+    @Test
     void movesClOrdIdOfRefusedReplaceToItsNextRequest() {
         addReport(RequestType.NEW_ORDER, '0', 1, "X", "");
         addReject("G", "Y", "X");
@@ -111,6 +124,7 @@ class OrderSelectorTest {
         return new ReportEncoder()
                 .wrapAndApplyHeader(addMessage(), 0, new MessageHeaderEncoder())
                 .requestType(type)
+                .execType((byte) (type == RequestType.NEW_ORDER ? '0' : 'F'))
                 .ordStatus((byte) ordStatus)
                 .orderId(orderId)
                 .transactTimeNs(timeNs)
