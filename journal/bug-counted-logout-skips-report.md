@@ -9,13 +9,16 @@ next one succeeded. QuickFIX C++ 1.15.1 asked from 4, and its application never 
 its Logout.
 
 **Fix.** On a closed session the Logout takes the number before those reports. If the last connection has no closing record, the venue cannot know
-which number the broker expects. The next Logon then repeats the undelivered reports behind its reply, with 97=Y, and until then nothing more counts as
-delivered. On real processes the engine got all three fills: without a fault, and with a gateway paused, restarted before the refusal, and restarted after it.
+which number the broker expects. A Logon at another gateway, or after a lost disk, then repeats the undelivered reports behind its reply, with 97=Y, and until then nothing more counts as
+delivered.
 
 **What remains.** A broker that lacks a numbered report when its connection is closed still skips it after a refused Logon. The venue has no
 acknowledgements, so it would have to repeat every report since the last reset, for every engine. Only a refusal without a Logout avoids that, and then the
 broker does not learn the cause.
 
-**Test.** `CountedLogoutScenarioTest`, whose `repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded` is expected to fail.
+It also skips one if it returns to a gateway that restarted or was paused. A first version repeated the reports there too, and on real processes the engine
+got every fill. It was withdrawn, because the interface promises that no report repeats at the same gateway with an intact disk.
 
-**Cost.** A new region from cluster version 4. After a refused Logon that follows a gateway's fault, any engine can get reports twice, the second time with 97=Y.
+**Test.** `CountedLogoutScenarioTest`, in which `repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded` and the repeats at the primary are expected to fail.
+
+**Cost.** A new region from cluster version 4. After a refused Logon and a move from a failed gateway, any engine can get reports twice, the second time with 97=Y.

@@ -233,19 +233,22 @@ public final class LogonApplier {
             table.provisionalLogons.saveRow(sessionId, isReset, rules.mayLackRecords(clientId, sessionId));
             table.brokerClocks.onLogonAccepted(sessionId, logon.sendingTimeNs(), timestampNs);
         }
-        boolean repeatsReports = !isReset && table.outOfSequenceLogouts.hasLogout(sessionId);
+        boolean followsLogout = !isReset && table.outOfSequenceLogouts.hasLogout(sessionId);
         if (isReset) {
             numbering.startReset(sessionId);
         } else if (isExact) {
             numbering.clearLogoutCount(sessionId);
-            if (!(repeatsReports && isClosed(sessionId))) {
+            if (!(followsLogout && isClosed(sessionId))) {
                 numbering.numberAllReports(sessionId);
             }
         } else if (skipsLease) {
             numbering.skipLease(sessionId);
         }
-        if (repeatsReports) {
-            numbering.restartNumbering(sessionId, replySeqNum);
+        if (followsLogout) {
+            // No report may repeat at the same gateway with an intact disk.
+            if (previousOwnerClientId != clientId || skipsLease) {
+                numbering.restartNumbering(sessionId, replySeqNum);
+            }
             table.outOfSequenceLogouts.clearLogouts(sessionId);
         }
         numbering.numberReply(sessionId, replySeqNum);
