@@ -1073,6 +1073,8 @@
   <sbe:message name="QueryHeldProgress" id="154" sinceVersion="3">
     <field name="queryId" id="1" type="int64"/>
     <field name="gatewayIndex" id="2" type="int32"/>
+    <field name="areAllCopiesForwarded" id="3" type="Flag" sinceVersion="4"
+           description="The sender is that gateway, its journal is committed, and every node has forwarded its copies"/>
   </sbe:message>
 
   <!-- Answers QueryHeldProgress. -->

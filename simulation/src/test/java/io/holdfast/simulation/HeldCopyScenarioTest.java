@@ -137,6 +137,64 @@ class HeldCopyScenarioTest {
         assertThat(broker.listMessages("150=I")).singleElement().asString().contains("|39=4|");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesTheCancelsAfterADestroyedOneWithoutALogonOnceEveryNodeIsUp(boolean isGatewayStartedLast) {
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        destroyFirstCancelInJournal();
+        if (isGatewayStartedLast) {
+            startOtherNodes();
+            simulator.runFor(5 * SECOND_NS);
+        }
+
+        cluster.repairAll();
+
+        waitUntilRestingOrderCount(1);
+        broker.logOn(true);
+        assertOutcomes("C1", "C2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void defersTheCancelsAfterADestroyedOneUntilTheLastNodeIsUpAlsoAcrossARestart(int nodeIndex) {
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        destroyFirstCancelInJournal();
+        startOtherNodes();
+        simulator.runFor(5 * SECOND_NS);
+        listOtherNodes().get(nodeIndex).kill();
+        origin.start();
+        simulator.runFor(15 * SECOND_NS);
+        origin.powerOff();
+        origin.start();
+        simulator.runFor(15 * SECOND_NS);
+        assertThat(cluster.findLeader().orElseThrow().getGauge("resting_orders"))
+                .isEqualTo(3);
+
+        startNode(nodeIndex);
+
+        waitUntilRestingOrderCount(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void appliesTheEarliestCopyOnAnyNodeFirstAfterADestroyedCancel(int nodeIndex) {
+        SimulatedNode holder = startNode(nodeIndex);
+        holdCancel(0);
+        holdCancel(1);
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
+        holdCancel(2);
+        destroyFirstCancelInJournal();
+        String journal = ScriptedVenue.readFiles(cluster.gateways.getFirst()).getOrDefault("journal", "");
+        origin.getDisk().corruptByte("journal", journal.indexOf("SYM0"));
+
+        cluster.repairAll();
+
+        waitUntilRestingOrderCount(1);
+        broker.logOn(true);
+        assertOutcomes("C1", "C2");
+    }
+
     @Test
     void submitsTheCancelsAfterADestroyedOneIfTheDiskHasNoRoomForTheirCopies() {
         IntStream.range(0, 3).forEach(this::holdCancel);

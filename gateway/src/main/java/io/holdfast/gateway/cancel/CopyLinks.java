@@ -78,7 +78,8 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         this.sender = sender;
         store = new CopyStore(environment, gateways.countMembers(), this);
         journalCopier = new DamagedJournalCopier(records, store, client.getClientId());
-        poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store);
+        poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store, clock.getNanoTime());
+        poller.setGateways(gateways);
         inputPoller = new InputPoller(poller);
         // The next gateway is the backup of this one's sessions, and the previous one the primary of those moved here.
         setHolders(IntStream.of(
@@ -87,6 +88,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
 
     /** Brokers keep the backup addresses of an earlier membership, so from now on every gateway gets the copies. */
     public void onMembershipChanged(GatewaySet gateways) {
+        poller.setGateways(gateways);
         setHolders(gateways.streamMembers());
     }
 
@@ -116,6 +118,9 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         } else if (poller.pollNodes(
                 client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)) {
             records.passDamage();
+        }
+        if (store.hasCopies(client.getClientId()) && records.isRecovered() && hasLeader()) {
+            poller.pollForLostPredecessors(nowNs);
         }
     }
 

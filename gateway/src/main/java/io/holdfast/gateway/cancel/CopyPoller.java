@@ -4,6 +4,8 @@ import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldProgressDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryHeldProgressEncoder;
@@ -13,11 +15,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every node whether it has uncommitted held requests of a gateway, while a Logon waits for them. */
+/** Asks every node whether it has uncommitted held requests of a gateway, while a Logon or a damaged journal waits for them. */
 final class CopyPoller {
     private static final long QUERY_INTERVAL_NS = 10_000_000L;
 
@@ -34,6 +38,11 @@ final class CopyPoller {
     private final Int2ObjectHashMap<Poll> pollsByGateway = new Int2ObjectHashMap<>();
     private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
     private List<NodeId> holderGateways = List.of();
+
+    /** Every matcher and gateway, because any of them may have stored copies as a fallback. */
+    private List<NodeId> allNodes = List.of();
+
+    private long nextLossQueryNs;
 
     private static final class Poll {
         private final Map<NodeId, HolderProgress> holders = new HashMap<>();
@@ -80,7 +89,8 @@ final class CopyPoller {
         }
     }
 
-    CopyPoller(NodeId localId, int matcherCount, CopyStore store) {
+    CopyPoller(NodeId localId, int matcherCount, CopyStore store, long nowNs) {
+        nextLossQueryNs = nowNs;
         this.localId = localId;
         this.matcherCount = matcherCount;
         this.store = store;
@@ -92,21 +102,40 @@ final class CopyPoller {
      * copies of a set of session IDs.
      */
     boolean pollNodes(int gatewayIndex, Predicate<BitSet> isAwaited, long sinceNs, long nowNs) {
-        Poll poll = pollsByGateway.get(gatewayIndex);
-        if (poll == null || nowNs - poll.queryNs > REPLY_TIMEOUT_NS) {
-            poll = new Poll(nowNs);
-            pollsByGateway.put(gatewayIndex, poll);
-        }
+        Poll poll = getOrStartPoll(gatewayIndex, nowNs);
         if (isDoneSince(gatewayIndex, poll, sinceNs) && !poll.hasDeferredCopies(isAwaited, nowNs)) {
             return true;
         }
         if (nowNs - poll.queryNs >= QUERY_INTERVAL_NS) {
-            sendQueries(gatewayIndex, poll, nowNs);
+            sendQueries(gatewayIndex, poll, /* areAllCopiesForwarded= */ false, nowNs);
         }
         return !poll.awaitsCommits(sinceNs, nowNs)
                 && !poll.hasDeferredCopies(isAwaited, nowNs)
                 && nowNs - poll.startNs >= REPLY_TIMEOUT_NS
                 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
+    }
+
+    /**
+     * Tells the leader whether every node has forwarded its copies of this gateway, so that a missing predecessor is lost. Requires
+     * a committed journal. The caller repeats the call while requests of a damaged journal are deferred.
+     */
+    void pollForLostPredecessors(long nowNs) {
+        // Each query makes the holders repeat their pass, which is of no use while a node has no link.
+        if (nowNs - nextLossQueryNs < 0 || !allNodes.stream().allMatch(this::isLinked)) {
+            return;
+        }
+        nextLossQueryNs = nowNs + QUERY_INTERVAL_NS;
+        Poll poll = getOrStartPoll(localId.index(), nowNs);
+        boolean areAllCopiesForwarded =
+                allNodes.stream().allMatch(node -> poll.isDoneSince(node, nowNs - REPLY_TIMEOUT_NS));
+        sendQueries(localId.index(), poll, areAllCopiesForwarded, nowNs);
+    }
+
+    void setGateways(GatewaySet gateways) {
+        allNodes = Stream.concat(
+                        IntStream.range(0, matcherCount).mapToObj(NodeId::ofMatcher),
+                        gateways.streamMembers().mapToObj(NodeId::ofGateway))
+                .toList();
     }
 
     /** Sets the gateways that get the copies of this one. */
@@ -141,6 +170,20 @@ final class CopyPoller {
         }
     }
 
+    private Poll getOrStartPoll(int gatewayIndex, long nowNs) {
+        Poll poll = pollsByGateway.get(gatewayIndex);
+        if (poll == null || nowNs - poll.queryNs > REPLY_TIMEOUT_NS) {
+            poll = new Poll(nowNs);
+            pollsByGateway.put(gatewayIndex, poll);
+        }
+        return poll;
+    }
+
+    private boolean isLinked(NodeId node) {
+        Link link = links.get(node);
+        return node.equals(localId) || (link != null && link.isOpen());
+    }
+
     /** A known holder without a link is waited for too, because it or this gateway may just have started. */
     private boolean isDoneSince(int gatewayIndex, Poll poll, long sinceNs) {
         if (gatewayIndex == localId.index()
@@ -157,13 +200,14 @@ final class CopyPoller {
                         .allMatch(link -> !link.isOpen() || poll.isDoneSince(link.getPeer(), sinceNs));
     }
 
-    private void sendQueries(int gatewayIndex, Poll poll, long nowNs) {
+    private void sendQueries(int gatewayIndex, Poll poll, boolean areAllCopiesForwarded, long nowNs) {
         poll.queryNs = nowNs;
         poll.addReply(localId, nowNs, store.expediteCopies(gatewayIndex));
         int length = new QueryHeldProgressEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .queryId(nowNs)
                 .gatewayIndex(gatewayIndex)
+                .areAllCopiesForwarded(Messages.toFlag(areAllCopiesForwarded))
                 .limit();
         links.values().forEach(link -> link.offer(message, 0, length));
     }

@@ -12,12 +12,14 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedEncoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.QueryHeldProgressDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
 import java.util.ArrayDeque;
@@ -58,6 +60,7 @@ final class CopyCommitter {
     private final GatewayLiveness liveness;
     private final BooleanSupplier mayCauseReports;
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
+    private final LostPredecessorDetector lossDetector = new LostPredecessorDetector();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
 
     // By session.
@@ -154,7 +157,7 @@ final class CopyCommitter {
                         .wrapAndApplyHeader(request, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
                 Action action = nextSeqNums.get(held.logonId()) == held.firstSeqNum()
                         ? Action.PROPOSE
-                        : selectAction(request, order.sessionId(), forwardId >>> Integer.SIZE, previousPassAgeNs);
+                        : selectAction(request, order, forwardId >>> Integer.SIZE, previousPassAgeNs);
                 if (action == Action.RETRY) {
                     break;
                 }
@@ -200,9 +203,12 @@ final class CopyCommitter {
         return !pendingReplies.isEmpty() || replyNs > iterationNs - FORWARD_TIMEOUT_NS;
     }
 
-    /** Takes note that a Logon waits for the copies of {@code gatewayIndex}. */
-    void onProgressQueried(int gatewayIndex) {
-        queryTimesNs.put(gatewayIndex, iterationNs);
+    /** Takes note that a Logon or a damaged journal waits for the copies of the query's gateway. */
+    void onProgressQueried(QueryHeldProgressDecoder query) {
+        queryTimesNs.put(query.gatewayIndex(), iterationNs);
+        if (query.areAllCopiesForwarded() == Flag.TRUE) {
+            lossDetector.onAllCopiesForwarded(query.gatewayIndex(), iterationNs);
+        }
     }
 
     /** The entries of a lost leadership count as settled, although they may never commit. */
@@ -210,7 +216,8 @@ final class CopyCommitter {
         pendingReplies.clear();
     }
 
-    private Action selectAction(DirectBuffer request, int sessionId, long gatewayIndex, long previousPassAgeNs) {
+    private Action selectAction(
+            DirectBuffer request, OrderRequestDecoder order, long gatewayIndex, long previousPassAgeNs) {
         if (!engine.getSessions().lacksHeldPredecessor(request)) {
             return Action.PROPOSE;
         }
@@ -221,9 +228,14 @@ final class CopyCommitter {
         if (silenceNs < HANDOVER_TIMEOUT_NS) {
             return Action.RETRY;
         }
+        int sessionId = order.sessionId();
         boolean isLogonWaiting = engine.getSessions().isLogonWaiting(sessionId);
-        boolean hasPassedWithoutProgress = previousPassAgeNs >= 0
-                && iterationNs - Math.max(leaderSinceNs, proposalTimesNs.get(sessionId)) > previousPassAgeNs;
+        long progressNs = Math.max(leaderSinceNs, proposalTimesNs.get(sessionId));
+        boolean hasPassedWithoutProgress = previousPassAgeNs >= 0 && iterationNs - progressNs > previousPassAgeNs;
+        if (ownerClientId < 0
+                && lossDetector.recordCopy(gatewayIndex, order, progressNs, previousPassAgeNs, iterationNs)) {
+            return Action.PROPOSE;
+        }
         if (!(isLogonWaiting && hasPassedWithoutProgress) && engine.getActiveVersion() >= ClusterVersion.V4) {
             return Action.DEFER;
         }

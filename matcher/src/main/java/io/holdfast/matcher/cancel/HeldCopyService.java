@@ -1,6 +1,5 @@
 package io.holdfast.matcher.cancel;
 
-import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
 import io.holdfast.engine.Engine;
@@ -75,8 +74,11 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         switch (Messages.getTemplateId(buffer, offset)) {
             case HeldCopiesDecoder.TEMPLATE_ID -> store.onCopies(link, buffer, offset, length);
             case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
-            case QueryHeldProgressDecoder.TEMPLATE_ID ->
-                store.answerQuery(link, buffer, offset, length, this::expediteCopies);
+            case QueryHeldProgressDecoder.TEMPLATE_ID -> {
+                committer.onProgressQueried(
+                        new QueryHeldProgressDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()));
+                store.answerQuery(link, buffer, offset, length, store::expediteCopies);
+            }
             default -> commitCopies(buffer, offset, reply -> link.offer(reply, 0, reply.capacity()));
         }
         return true;
@@ -95,11 +97,6 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         } else {
             link.offer(buffer, 0, length);
         }
-    }
-
-    private CommitProgress expediteCopies(int gatewayIndex) {
-        committer.onProgressQueried(gatewayIndex);
-        return store.expediteCopies(gatewayIndex);
     }
 
     private void commitCopies(DirectBuffer buffer, int offset, Consumer<DirectBuffer> receiver) {
