@@ -11,6 +11,9 @@ records in between had become ordinary runs of D+1, which the reader of D does n
 **Fix:** The record says that a seal stored it. D+1 ignores it, because its own records cover every doubt that remains. D replaces it only by one
 with the same first number.
 
+A model that tested this fix found that a date without any `NumberedRun` of the session cannot match late runs to its reports, and printed them with
+34=0 and exit code 0. It now names that doubt. Taking the report indexes from the later file would end it, and is not built.
+
 **Still open:** D stays in doubt, and D+1 has its notices and rejects. The reader of D could take the next file's runs. It would need to know where
 the journal's records end, which a paused gateway marks nowhere, and to follow a run that grows across the seal and a reset within those
 runs. It is not built.

@@ -15,7 +15,8 @@ The first version bound a ClOrdID only at an event that assigns it, so a GTC ord
 tested the fix found that. The first report that names such an order now binds its ClOrdID from the start of the trail.
 
 **Limit:** No file or listing has the time of a close, so it is taken as 1 s before the seal. If an outage begins between the two, a
-380=4 of that outage that names a finished order's ClOrdID still counts as that order's.
+380=4 of that outage that names a finished order's ClOrdID still counts as that order's. An order that ends between the two loses its later
+380=4, which this fix introduced. `followsOrderThatEndedBetweenCloseAndDelayedSeal` is expected to fail. Storing the close's time would end both, and is not built.
 
 **Test:** `OrderSelectorTest`. Both reproductions hold on real processes.
 

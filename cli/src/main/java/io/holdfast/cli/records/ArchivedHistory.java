@@ -52,6 +52,9 @@ final class ArchivedHistory {
             pass.onItem(message, isOfDay);
         });
         baseReportIndex = pass.foundBaseIndex;
+        if (baseReportIndex < 0 && pass.reportCount > 0) {
+            amender.markUnindexedReports();
+        }
     }
 
     /** Takes what the next days have of a gateway that returned, or a reset that came, after the date's seal. */

@@ -40,6 +40,7 @@ final class TrailAmender {
     private final Set<Long> renumberedIndexes = new HashSet<>();
 
     private boolean isSealed;
+    private boolean hasUnindexedReports;
 
     /**
      * Keeps {@code message} if it is a LateRun, UnsentRange or UnclosedEpoch of {@code sessionId}.
@@ -96,7 +97,16 @@ final class TrailAmender {
     }
 
     Stream<String> describeGaps() {
-        return unclosedEpochs.describeGaps();
+        Stream<String> unmatchedRuns = lateRuns.stream()
+                .filter(run -> hasUnindexedReports && run.reportCount() > 0)
+                .limit(1)
+                .map(run -> "reports with 34=0 may have gone out from 34=" + run.firstSeqNum() + " on");
+        return Stream.concat(unclosedEpochs.describeGaps(), unmatchedRuns);
+    }
+
+    /** The trail has reports without an index, to which no LateRun can be matched. */
+    void markUnindexedReports() {
+        hasUnindexedReports = true;
     }
 
     /** Passes the amended {@code history} to {@code consumer}. It reads {@code history} twice if a LateRun has reports. */

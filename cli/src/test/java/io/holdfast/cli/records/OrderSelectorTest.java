@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +63,19 @@ class OrderSelectorTest {
         assertThat(selectIndexes("B", null)).containsExactly(0, 3);
         assertThat(selectIndexes("C", null)).containsExactly(0, 3);
         assertThat(selectIndexes(null, 2L)).containsExactly(2);
+    }
+
+    @Test
+    void followsOrderThatEndedBetweenCloseAndDelayedSeal() {
+        addReport(RequestType.NEW_ORDER, '0', 1, "A", "");
+        addReport(RequestType.CANCEL, '4', 1, "C", "A");
+        // The close preceded the first message.
+        sealTimesNs.add(getNextTimeNs());
+        addReject("G", "B", "A");
+
+        List<Integer> indexes = selectIndexes(null, 1L);
+
+        KnownIssue.expectFailure("chain", () -> assertThat(indexes).as("chain").containsExactly(0, 1, 2));
     }
 
     @Test

@@ -39,6 +39,16 @@ class TrailAmenderTest {
     }
 
     @Test
+    void namesLateRunOnlyIfNoReportCanBeMatchedToIt() {
+        addLateRun(/* epoch= */ 1, /* nextRunIndex= */ 0, 2, 1, 1);
+        assertThat(amender.describeGaps()).isEmpty();
+
+        amender.markUnindexedReports();
+
+        assertThat(amender.describeGaps()).singleElement().asString().contains("from 34=2 on");
+    }
+
+    @Test
     void ignoresUnclosedEpochOfPreviousDaysSeal() {
         amender.addAmendment(encodeUnclosedEpoch(2, /* isStoredAtSeal= */ true), 0, /* isOfDay= */ true);
 
