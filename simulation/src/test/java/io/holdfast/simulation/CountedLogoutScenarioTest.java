@@ -183,6 +183,32 @@ class CountedLogoutScenarioTest {
         assertThat(countFillsBeforeLogout()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoLogoutAheadOfTheResendOfAFailedConnection(boolean isStopped) {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.logOn(PRIMARY);
+
+        if (isStopped) {
+            venue.primary.execute(() -> venue.cluster.gateways.getFirst().requestShutdown(() -> {}));
+        } else {
+            startDrain();
+        }
+        venue.runForMs(300);
+
+        List<String> logouts = venue.broker.listMessages("35=5");
+        if (isStopped) {
+            KnownIssue.expectFailure(
+                    "early Logouts",
+                    () -> assertThat(logouts).as("early Logouts").isEmpty());
+        } else {
+            assertThat(logouts).isEmpty();
+        }
+    }
+
     @Test
     void drainsABrokerThatDoesNotAskForItsGap() {
         logOnAfterFills(3);
@@ -216,6 +242,27 @@ class CountedLogoutScenarioTest {
         venue.cluster.waitUntil("the connection is closed", venue.broker::isClosed);
         assertThat(venue.broker.listMessages("35=5")).isEmpty();
         assertThat(countFillsBeforeLogout()).isLessThan(BACKLOG_FILL_COUNT);
+    }
+
+    @Test
+    void executesARequestThatCrossesTheEndOfADrainInALongResend() {
+        startBlockedResend();
+        venue.simulator
+                .getNetwork()
+                .setLinkConditions(
+                        venue.primary, venue.broker.getNode(), LinkConditions.IDEAL.withBitsPerSecond(200_000));
+        venue.broker.setReadEnabled(true);
+        startDrain();
+        venue.runForMs(16_000);
+        assertThat(venue.broker.isClosed()).isFalse();
+
+        venue.broker.sendMessage("D", "11=LATE|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.runForMs(1000);
+
+        long orderCount = venue.cluster.findLeader().orElseThrow().getGauge("resting_orders");
+        KnownIssue.expectFailure(
+                "resting orders",
+                () -> assertThat(orderCount).as("resting orders").isOne());
     }
 
     private void startBlockedResend() {

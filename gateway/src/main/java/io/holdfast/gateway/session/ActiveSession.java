@@ -186,6 +186,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         scheduler.scheduleWork(this);
     }
 
+    /** Unlike {@link #mayBrokerHaveGap}, this covers messages that were written to a connection that then failed. */
+    boolean mayNeedResend() {
+        return isConnected() && (mayBrokerHaveGap() || (awaitsFirstInput && grant.replySeqNum() > 1));
+    }
+
     /** Records the reconnect timeout. Returns false while the Logon reply is held, because any record completes a reset. */
     boolean tryAnnounceMove(SessionMove move) {
         if (logonGate.isClosed()) {

@@ -42,15 +42,13 @@ public final class SessionMover {
 
     void logOutNextIfDue(boolean hasLeader, long nowNs) {
         logOutThrough(records.getCommittedPosition());
-        if (!hasLeader || !hasPendingMoves()) {
+        if (!hasPendingMoves()) {
             resendDeadlineNs = nowNs + RESEND_TIMEOUT_NS;
         }
         if (hasLeader && hasPendingMoves() && nowNs >= nextLogoutNs) {
             nextLogoutNs = nowNs + LOGOUT_INTERVAL_NS;
             Map.Entry<ActiveSession, SessionMove> next = pendingMoves.pollFirstEntry();
-            boolean awaitsResend = nowNs - resendDeadlineNs < 0
-                    && next.getKey().isConnected()
-                    && next.getKey().mayBrokerHaveGap();
+            boolean awaitsResend = nowNs - resendDeadlineNs < 0 && next.getKey().mayNeedResend();
             if (!awaitsResend && next.getKey().tryAnnounceMove(next.getValue())) {
                 announcedMoves.add(new AnnouncedMove(
                         next.getKey(),
