@@ -46,6 +46,9 @@ requests. If 10,000 of them follow it, their answers use up the firm's reserve, 
 sends an order after every 500 of them, which fit in the smallest reserve, and requires 150=8. A first change accepted either refusal, and
 [failed its review](test-change-reviews.md#changes-after-2ee9992b).
 
+It then timed out once at a load average of 100. The flood ran inside the fixture's wait of 60 s, and its 335,000 status requests now take 1,340 round
+trips instead of 34. The flood is bounded by a count instead, like the class's order flood. Each response keeps its timeout.
+
 ## The reproduction of [`audit`'s wrong OrdStatus](bug-086-audit-pending-status.md)
 
 The script paused three matchers, sent a sell and then a cancel of the resting buy, and waited for the fill. In 5 of 8 runs none came.

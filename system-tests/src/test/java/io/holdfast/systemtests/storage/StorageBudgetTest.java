@@ -21,6 +21,9 @@ class StorageBudgetTest {
     /** Below a restricted firm's smallest reserve of 1,000 stored answers, so its first refused order must get 150=8. */
     private static final int STATUS_COUNT_PER_ORDER = 500;
 
+    /** Their answers' SenderSubIDs alone exceed the disk budget of 500 MiB. */
+    private static final int MAX_STATUS_COUNT = 2_700_000;
+
     /** Makes each order take more memory, so that fewer reach the budget. */
     private static final String ROUTING_FIELDS = "|115=" + "C".repeat(32) + "|116=" + "S".repeat(32);
 
@@ -68,19 +71,8 @@ class StorageBudgetTest {
             light.expectResponse(formatBuy("before", symbol, 1, "1"), "150=0");
             heavy.expectResponse(formatBuy("first", symbol, 1, "1"), "150=0");
             String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
-            TestCluster.waitUntil("the restriction", () -> {
-                for (int statusCount = 0; statusCount < 20_000; statusCount += STATUS_COUNT_PER_ORDER) {
-                    heavy.expectResponses(STATUS_COUNT_PER_ORDER, _ -> status, "150=I|39=0");
-                    String clOrdId = "A" + heavy.getNextSeqNum();
-                    ReceivedMessage response =
-                            sibling.expectResponse(formatBuy(clOrdId, symbol, 1, "1"), "35=8|11=" + clOrdId);
-                    if (!response.hasFields("150=0")) {
-                        assertThat(response.assertFields("150=8").getValue(58)).contains("storage");
-                        return true;
-                    }
-                }
-                return false;
-            });
+            ReceivedMessage refusal = floodStatusUntilRefused(heavy, status, sibling, symbol);
+            assertThat(refusal.assertFields("150=8").getValue(58)).contains("storage");
             heavy.expectResponses(100_000, _ -> status, "150=I|39=0");
             light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
             long cancelSeqNum = heavy.expectResponse(formatCancel("last", "first", symbol), "150=4")
@@ -116,6 +108,20 @@ class StorageBudgetTest {
                 () -> !CommandRun.runCommand(cluster, "status")
                         .assertExitCode(0)
                         .contains("storage budget"));
+    }
+
+    /** Returns the first refusal of the orders that {@code sibling} sends between the batches of {@code flooder}. */
+    private static ReceivedMessage floodStatusUntilRefused(
+            FixClient flooder, String status, FixClient sibling, String symbol) {
+        for (int statusCount = 0; statusCount < MAX_STATUS_COUNT; statusCount += STATUS_COUNT_PER_ORDER) {
+            flooder.expectResponses(STATUS_COUNT_PER_ORDER, _ -> status, "150=I|39=0");
+            String clOrdId = "A" + statusCount;
+            ReceivedMessage response = sibling.expectResponse(formatBuy(clOrdId, symbol, 1, "1"), "35=8|11=" + clOrdId);
+            if (!response.hasFields("150=0")) {
+                return response;
+            }
+        }
+        throw new AssertionError("no order was refused after " + MAX_STATUS_COUNT + " status requests");
     }
 
     /** Returns the first refusal. */
