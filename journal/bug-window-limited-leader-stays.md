@@ -18,8 +18,9 @@ By calculation, the production window of twelve gateways is exhausted at peak fl
 **Attempt.** A gateway told every matcher, in a new field of GatewayStatus, when its window had been full for 300 ms. `HandoverMargin` then
 started from 10 ms. The seed's leader handed over after 0.38 s, and the seed and the scenario below passed.
 
-**Open.** That change is not in the product. It alters when overloaded leaders hand over, and there was no time for the whole test suite.
+**Open.** That change was undone, because it caused a worse bug. In `OverdueCancelScenarioTest.appliesADisconnectBehindABacklogOfMoreThanASecondFirst`,
+a gateway's own slow link exhausts its window, and with the change the venue accepted no order again. The mechanism was not traced.
 One pair of runs on real processes showed nothing, because the machine's load average was 90 and both builds were overloaded.
 
-**Test.** None is committed. A scenario with a timeout of 50 ms, 3,000 requests/s, a window of 4 KiB, links of 0.5 ms and a leader that runs for 2 ms in 41
-had 1,706 pending notices on 55b92328. After other changes it had none, for a reason that was not traced, so it is no stable expected failure.
+**Test.** `FaultyMinorityScenarioTest.replacesLeaderWhoseStallsExhaustTheWindowUnderALongFailureTimeout` is expected to fail: with a timeout of 200 ms, a leader
+that runs for 2 ms in 102 causes about 1,100 pending notices. The same scenario passes with 10 ms.

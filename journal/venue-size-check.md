@@ -23,6 +23,14 @@ The same runs at 8af4435f, again one each and without a violation or a logout:
 The rejects ended 4.19 s after the outage, and that run had 58 order rejects. The 453 ms fell in the last second of the load, after the
 pauses. None of these was traced.
 
+The same runs at 1d00a627:
+
+| faults | worst wait, ms | result |
+| --- | --- | --- |
+| Leader kills | 20 | No violation. |
+| Leader pauses | 164 | 313,680 reports had a TransactTime that was 12.26 s from the brokers' clock. No cause was found in the product; a step of the machine's clock would explain it, but none was observed. A run at e794eaca had no violation, and a worst wait of 361 ms at a load average of 60. |
+| Every matcher paused for 4 s | | No violation; 383,455 BusinessMessageRejects and 258,962 pending notices. The rejects ended 1.24 s after the outage. |
+
 ## Tests that failed once on an overloaded machine
 
 The first two were [examined later](intermittent-tests.md).

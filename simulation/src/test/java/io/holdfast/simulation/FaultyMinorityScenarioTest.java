@@ -22,6 +22,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -174,7 +175,25 @@ class FaultyMinorityScenarioTest {
                 .isLessThan(simulation.load.duration().toNanos() + 10 * SECOND_NS);
     }
 
+    @Test
+    void replacesLeaderWhoseStallsExhaustTheWindow() {
+        createSimulation(3, 10, 3000);
+
+        runFaults(this::starveLeaderOfCpu);
+    }
+
+    @Test
+    void replacesLeaderWhoseStallsExhaustTheWindowUnderALongFailureTimeout() {
+        createSimulation(3, 200, 3000);
+
+        KnownIssue.expectFailure("[pending notices]", () -> runFaults(this::starveLeaderOfCpu));
+    }
+
     private void createSimulation(int matcherCount, int failureTimeoutMs) {
+        createSimulation(matcherCount, failureTimeoutMs, 500);
+    }
+
+    private void createSimulation(int matcherCount, int failureTimeoutMs, int requestsPerSecond) {
         MatcherSettings defaults = MatcherSettings.DEFAULT;
         MatcherSettings settings = new MatcherSettings(
                 defaults.sequenceLease(),
@@ -193,7 +212,7 @@ class FaultyMinorityScenarioTest {
                 production.config(), production.machines(), createMatcherOptions(), production.maxInFlightCount());
         LoadOptions load = LoadOptions.builder(plan.createVenue())
                 .setSeed(1)
-                .setRate(500)
+                .setRate(requestsPerSecond)
                 .setWarmUp(Duration.ZERO)
                 .setDuration(Duration.ofSeconds(20))
                 .setTraffic(new TrafficShape(1, 0, 0))
@@ -230,7 +249,9 @@ class FaultyMinorityScenarioTest {
         });
 
         assertThat(simulation.report.getFailures()).isEmpty();
-        assertThat(simulation.report.getCount("brokers PENDING_NOTICES")).isZero();
+        assertThat(simulation.report.getCount("brokers PENDING_NOTICES"))
+                .as("pending notices")
+                .isZero();
         assertThat(simulation.report.getCount("brokers BUSINESS_REJECTS")).isZero();
     }
 
@@ -240,6 +261,12 @@ class FaultyMinorityScenarioTest {
         leader.node.execute(() -> leader.getLog().transferLeadership(0));
         cluster.waitUntil(
                 "matcher-0 leads", () -> cluster.findLeader().equals(Optional.of(cluster.matchers.getFirst())));
+    }
+
+    /** A time slice has room for about one commit, so each gateway gets one window in 102 ms. */
+    private void starveLeaderOfCpu() {
+        network.setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(MILLISECOND_NS / 2));
+        getNode(0).getCpu().setContention(2 * MILLISECOND_NS, 100 * MILLISECOND_NS);
     }
 
     private void restartHealthyMatcher(int matcherIndex) {
