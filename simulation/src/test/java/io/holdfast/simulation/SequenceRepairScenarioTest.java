@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +131,146 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(BACKUP, 3, "141=N");
 
         assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void takesNoLogonFromBeforeTheLastInboundMessageForAScheduledReset(boolean isAtBackup) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.createStandby().tryLogOn(PRIMARY, 3, "141=N");
+        venue.runForMs(1000);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.waitForMessage("35=5");
+        venue.closeDay();
+
+        venue.broker.tryLogOn(isAtBackup, 4, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void takesNoSeriesThatBeginsWithAHighSeqNumForAScheduledReset(boolean isAtBackup) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        while (venue.broker.getNextSeqNum() < 10) {
+            venue.requestOrdStatus();
+        }
+        venue.runForMs(100);
+        venue.createStandby().tryLogOn(PRIMARY, 9, "141=N");
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(isAtBackup, 10, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void takesNoLogonFromBeforeTheOperatorsInboundNumberForAScheduledReset(boolean isAtBackup) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.tryLogOn(PRIMARY, 3, "789=0");
+        venue.runForMs(1000);
+        venue.broker.tryLogOn(BACKUP, 4, "789=0");
+        venue.runForMs(1000);
+        assertThat(venue.trySetSequenceNumbers(5, 0)).isTrue();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(isAtBackup, 5, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
+    }
+
+    @Test
+    void refusesTheOldNumbersAfterAFailedLogonOfAnotherEngineThatHasReset() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.createStandby().tryLogOn(PRIMARY, 1, "789=0");
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
+
+        String reply = venue.waitForMessage("56=S0");
+        KnownIssue.expectFailure("|35=A|", () -> assertThat(reply).contains("A scheduled reset is due"));
+    }
+
+    @Test
+    void joinsASeriesWhoseBeginningIsCommittedLast() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.pauseMatchers();
+        for (int seqNum = 1; seqNum <= 3; seqNum++) {
+            venue.broker.tryLogOn(seqNum < 3 ? PRIMARY : BACKUP, seqNum, "141=N");
+            venue.runForMs(3000);
+        }
+        venue.primary.kill();
+        venue.endFaults();
+
+        venue.broker.tryLogOn(BACKUP, 4, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=1|");
+    }
+
+    @Test
+    void recordsASeriesAfterAnEarlierDaysFutureSendingTimes() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.setClockOffsetNs(TimeUnit.DAYS.toNanos(1));
+        venue.broker.sendMessage("0", "112=FUTURE");
+        venue.waitForMessage("35=5");
+        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
+        assertThat(venue.waitForMessage("35=5")).contains("SendingTime");
+        venue.broker.setClockOffsetNs(0);
+        venue.logOnWithReset(PRIMARY);
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.broker.tryLogOn(PRIMARY, 1, "789=0");
+        venue.runForMs(1000);
+
+        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=2|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void numbersANoticeOnceIfTheOutboundNumberIsSetTwice(int seqNum) {
+        SessionVenue venue = createVenueWithUndeliveredFillAndNotice();
+        assertThat(venue.trySetSequenceNumbers(0, 50)).isTrue();
+        assertThat(venue.trySetSequenceNumbers(1, seqNum)).isTrue();
+
+        venue.broker.tryLogOn(PRIMARY, 1, "789=" + seqNum);
+        venue.runForMs(1000);
+
+        assertThat(listExecTypes(venue)).containsExactly("F", "6", "4");
+    }
+
+    @Test
+    void numbersANoticeOnceAtAResetAfterTheOutboundNumberWasRaised() {
+        SessionVenue venue = createVenueWithUndeliveredFillAndNotice();
+        assertThat(venue.trySetSequenceNumbers(0, 50)).isTrue();
+
+        venue.logOnWithReset(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(listExecTypes(venue)).containsExactly("F", "6", "4");
+    }
+
+    @Test
+    void repeatsAFillAtTheOperatorsNumberAfterARefusedLogon() {
+        SessionVenue venue = createVenueWithUndeliveredFillAndNotice();
+        assertThat(venue.trySetSequenceNumbers(100, 50)).isTrue();
+        venue.broker.tryLogOn(PRIMARY, 99, "141=N");
+        venue.waitForMessage("35=5");
+
+        // Like QuickFIX C++, the broker has counted the Logout as 50, whatever its MsgSeqNum.
+        venue.broker.tryLogOn(PRIMARY, 100, "789=51");
+        venue.runForMs(1000);
+
+        assertThat(listExecTypes(venue)).containsExactly("6", "F", "4");
+        assertThat(venue.waitForMessage("150=F")).contains("|97=Y|");
     }
 
     @ParameterizedTest
@@ -436,6 +579,30 @@ class SequenceRepairScenarioTest {
             venue.runForMs(1000);
         }
         return venue;
+    }
+
+    /** Returns a venue whose closed session has not been delivered a fill of X, a pending cancel of X and its outcome. */
+    private static SessionVenue createVenueWithUndeliveredFillAndNotice() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(1);
+        venue.logOn(PRIMARY);
+        venue.pauseMatchers();
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+        venue.endFaults();
+        venue.waitForMessage("150=4");
+        venue.broker.closeConnection();
+        venue.runForMs(500);
+        return venue;
+    }
+
+    private static List<String> listExecTypes(SessionVenue venue) {
+        return venue.broker.listMessages("35=8").stream()
+                .sorted(Comparator.comparingInt(SessionVenue::getSeqNum))
+                .map(report -> getField(report, 150))
+                .toList();
     }
 
     private static void cutOffPrimary(SessionVenue venue) {

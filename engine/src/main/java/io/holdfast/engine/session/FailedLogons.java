@@ -15,7 +15,14 @@ final class FailedLogons {
 
     private static final int FIRST_TIME_NS = 1;
     private static final int LAST_SEQ_NUM = 2;
-    private static final int COLUMN_COUNT = 3;
+
+    /** The latest SendingTime at which a gateway's recorded series began. */
+    private static final int LAST_PART_TIME_NS = 3;
+
+    /** A series counts only if it began after this SendingTime. */
+    private static final int DISCARD_TIME_NS = 4;
+
+    private static final int COLUMN_COUNT = 5;
 
     private final LongTable rows;
     private final LongTable sessionRows;
@@ -25,47 +32,75 @@ final class FailedLogons {
         this.sessionRows = sessionRows;
     }
 
-    /** A repeat from a journal replay, or an older series, changes nothing. */
+    /** Joins the parts of a series that two gateways have received, in either order. A repeat from a journal replay changes nothing. */
     void addSeries(LogonSeriesDecoder series) {
         int sessionId = series.sessionId();
+        if (!isCurrent(sessionId, series.firstTimeNs())) {
+            return;
+        }
+        rows.raiseValue(sessionId, LAST_PART_TIME_NS, series.firstTimeNs());
+        long firstSeqNum = rows.getValue(sessionId, FIRST_SEQ_NUM);
         if (isContinuedBy(sessionId, series.firstSeqNum(), series.firstTimeNs())) {
             rows.raiseValue(sessionId, LAST_SEQ_NUM, series.lastSeqNum());
         } else if (series.firstTimeNs() > rows.getValue(sessionId, FIRST_TIME_NS)) {
-            rows.setValue(sessionId, FIRST_SEQ_NUM, series.firstSeqNum());
-            rows.setValue(sessionId, FIRST_TIME_NS, series.firstTimeNs());
+            setFirstLogon(series);
             rows.setValue(sessionId, LAST_SEQ_NUM, series.lastSeqNum());
+        } else if (isInSeries(firstSeqNum, series.firstSeqNum(), series.lastSeqNum())) {
+            setFirstLogon(series);
+            rows.raiseValue(sessionId, LAST_SEQ_NUM, series.lastSeqNum());
         }
     }
 
-    /** Discards the series that began by {@code sendingTimeNs}, also one that is committed later. */
+    /** Discards every series that began by {@code sendingTimeNs}, also one that a gateway still has or commits later. */
     void discardSeries(int sessionId, long sendingTimeNs) {
-        if (sendingTimeNs >= rows.getValue(sessionId, FIRST_TIME_NS)) {
-            rows.setValue(sessionId, FIRST_SEQ_NUM, 0);
-            rows.setValue(sessionId, FIRST_TIME_NS, sendingTimeNs);
+        rows.raiseValue(sessionId, DISCARD_TIME_NS, sendingTimeNs);
+    }
+
+    void discardRecordedSeries(int sessionId) {
+        discardSeries(sessionId, rows.getValue(sessionId, LAST_PART_TIME_NS));
+    }
+
+    /** Forgets the earlier SendingTimes, because one from a clock that was ahead would void every later series. */
+    void onLogonFinalized(int sessionId) {
+        if (rows.getFlag(sessionId, FIRST_TIME_NS) || rows.getFlag(sessionId, DISCARD_TIME_NS)) {
+            for (int column = 0; column < COLUMN_COUNT; column++) {
+                rows.setValue(sessionId, column, 0);
+            }
         }
     }
 
-    /** Returns the MsgSeqNum that began the series of {@code logon}, counting only Logons after the last accepted one. */
+    /** Returns the MsgSeqNum that began the series of {@code logon} if that can follow a reset, and otherwise its own. */
     long findFirstSeqNum(LogonDecoder logon) {
         int sessionId = logon.sessionId();
-        boolean hasAttempt =
-                logon.firstAttemptSeqNum() > 0 && isAfterAcceptedLogon(sessionId, logon.firstAttemptTimeNs());
+        boolean hasAttempt = logon.firstAttemptSeqNum() > 0 && isCurrent(sessionId, logon.firstAttemptTimeNs());
         long seqNum = hasAttempt ? logon.firstAttemptSeqNum() : logon.inboundSeqNum();
-        return isContinuedBy(sessionId, seqNum, logon.sendingTimeNs())
-                ? rows.getValue(sessionId, FIRST_SEQ_NUM)
-                : seqNum;
+        if (isContinuedBy(sessionId, seqNum, logon.sendingTimeNs())) {
+            seqNum = rows.getValue(sessionId, FIRST_SEQ_NUM);
+        }
+        // A higher number that is below the session's is rather an old one, such as that of a standby engine.
+        return seqNum <= Messages.MAX_LOGON_SERIES_STEP ? seqNum : logon.inboundSeqNum();
+    }
+
+    private void setFirstLogon(LogonSeriesDecoder series) {
+        rows.setValue(series.sessionId(), FIRST_SEQ_NUM, series.firstSeqNum());
+        rows.setValue(series.sessionId(), FIRST_TIME_NS, series.firstTimeNs());
     }
 
     private boolean isContinuedBy(int sessionId, long seqNum, long sendingTimeNs) {
         long firstTimeNs = rows.getValue(sessionId, FIRST_TIME_NS);
         return rows.getFlag(sessionId, FIRST_SEQ_NUM)
-                && isAfterAcceptedLogon(sessionId, firstTimeNs)
+                && isCurrent(sessionId, firstTimeNs)
                 && sendingTimeNs >= firstTimeNs
-                && seqNum >= rows.getValue(sessionId, FIRST_SEQ_NUM)
-                && seqNum - rows.getValue(sessionId, LAST_SEQ_NUM) <= Messages.MAX_LOGON_SERIES_STEP;
+                && isInSeries(seqNum, rows.getValue(sessionId, FIRST_SEQ_NUM), rows.getValue(sessionId, LAST_SEQ_NUM));
     }
 
-    private boolean isAfterAcceptedLogon(int sessionId, long sendingTimeNs) {
-        return sendingTimeNs > sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS);
+    /** Tells whether a series that began at {@code firstTimeNs} follows the last accepted Logon, and is not discarded. */
+    private boolean isCurrent(int sessionId, long firstTimeNs) {
+        return firstTimeNs > sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+                && firstTimeNs > rows.getValue(sessionId, DISCARD_TIME_NS);
+    }
+
+    private static boolean isInSeries(long seqNum, long firstSeqNum, long lastSeqNum) {
+        return seqNum >= firstSeqNum && seqNum - lastSeqNum <= Messages.MAX_LOGON_SERIES_STEP;
     }
 }

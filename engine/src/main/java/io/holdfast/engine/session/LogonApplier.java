@@ -199,7 +199,9 @@ public final class LogonApplier {
                     table.outOfSequenceLogouts.addLogout(sessionId, logon.sendingTimeNs());
                 }
             } else if (rows.getFlag(sessionId, IS_REPLY_PRESET)) {
-                rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
+                // The engine may count the Logout instead of a report at the operator's number, so those reports
+                // repeat.
+                numbering.restartNumbering(sessionId, logoutSeqNum + 1);
             }
         }
         if (isVersion4 && directory.resetsAtEndOfDay(sessionId) && !rows.getFlag(sessionId, IS_RESET_DUE)) {

@@ -35,7 +35,10 @@ public final class SequenceRuns {
     /** The run after the session's last pending notice or BusinessMessageReject, from cluster version 4. */
     private static final int NOTICE_END_RUN = 0;
 
-    private static final int NOTICE_COLUMN_COUNT = 1;
+    /** Where the last renumbering began. A raised outbound number leaves the originals below it resendable. */
+    private static final int FIRST_RENUMBERED_RUN = 1;
+
+    private static final int NOTICE_COLUMN_COUNT = 2;
 
     /** Bounds the work of one reset. A connection's unwritten output and queued requests make fewer runs. */
     private static final int MAX_RENUMBERED_RUN_COUNT = 1 << 16;
@@ -205,7 +208,8 @@ public final class SequenceRuns {
     UndeliveredRuns findUndeliveredRuns(int sessionId, long deliveredReportIndex) {
         long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
         long firstRun = Math.max(
-                findRun(sessionId, deliveredSeqNums.getValue(sessionId, 0) + 1), endRun - MAX_RENUMBERED_RUN_COUNT);
+                findRun(sessionId, deliveredSeqNums.getValue(sessionId, 0) + 1),
+                Math.max(notices.getValue(sessionId, FIRST_RENUMBERED_RUN), endRun - MAX_RENUMBERED_RUN_COUNT));
         long lastReportIndex = deliveredReportIndex;
         long localMessageCount = 0;
         for (long run = firstRun; run < endRun; run++) {
@@ -225,6 +229,9 @@ public final class SequenceRuns {
      * @param takeSeqNum uses up the next number
      */
     void renumberRuns(int sessionId, UndeliveredRuns dropped, LongConsumer numberReports, LongSupplier takeSeqNum) {
+        if (dropped.localMessageCount() > 0) {
+            notices.setValue(sessionId, FIRST_RENUMBERED_RUN, getEndRun(sessionId));
+        }
         for (long run = dropped.firstRun(); run < dropped.endRun(); run++) {
             if (isLocalMessage(sessionId, run)) {
                 storeLastRun(sessionId);

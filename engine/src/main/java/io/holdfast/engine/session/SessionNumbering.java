@@ -142,8 +142,13 @@ public final class SessionNumbering {
     /** If the broker has stayed on its connection after the refused Logons, they were those of another engine. */
     public void applyInboundTime(int clientId, InboundTimeDecoder message) {
         int sessionId = message.sessionId();
-        if (isCurrentOwner(clientId, sessionId, message.sessionEpoch())
-                && table.outOfSequenceLogouts.areLogonsBefore(sessionId, message.sendingTimeNs())) {
+        if (!isCurrentOwner(clientId, sessionId, message.sessionEpoch())) {
+            return;
+        }
+        if (directory.resetsAtEndOfDay(sessionId) && table.version.isAtLeast(ClusterVersion.V4)) {
+            table.failedLogons.discardSeries(sessionId, message.sendingTimeNs());
+        }
+        if (table.outOfSequenceLogouts.areLogonsBefore(sessionId, message.sendingTimeNs())) {
             table.outOfSequenceLogouts.clearLogouts(sessionId);
             if (table.hasLogoutAboveLease(sessionId)) {
                 clearLogoutCount(sessionId);
@@ -242,6 +247,7 @@ public final class SessionNumbering {
                 endSubscriptions(sessionId);
             }
             rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
+            table.failedLogons.discardRecordedSeries(sessionId);
         }
         if (nextOutboundSeqNum != 0) {
             UndeliveredRuns undelivered = runs.findUndeliveredRuns(sessionId, table.getDeliveredReportIndex(sessionId));
@@ -350,6 +356,7 @@ public final class SessionNumbering {
             completeDeferredReset(sessionId);
             table.provisionalLogons.discardRow(sessionId);
             table.earlyLogoutCounts.clearCount(sessionId);
+            table.failedLogons.onLogonFinalized(sessionId);
         }
     }
 
