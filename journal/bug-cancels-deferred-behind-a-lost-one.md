@@ -15,7 +15,7 @@ Polling before the move and then submitting from the journal was rejected: it wo
 later. A permission for the gateway's own copies alone would let them overtake an earlier copy on another node.
 
 **What remains.** While any matcher or gateway is down, the cancels wait for it or for the Logon, because it may have the destroyed one.
-Copies behind a gap also wait for the Logon if their gateway has none itself, which takes the loss of its disk and damage on a second one.
+The copies of a retired gateway wait for the Logon too. [A gateway that has lost its disk](bug-copies-behind-a-gap-after-disk-loss.md) was fixed later.
 
 **Tests.** In `HeldCopyScenarioTest`: `appliesTheCancelsAfterADestroyedOneWithoutALogonOnceEveryNodeIsUp`,
 `defersTheCancelsAfterADestroyedOneUntilTheLastNodeIsUpAlsoAcrossARestart` and `appliesTheEarliestCopyOnAnyNodeFirstAfterADestroyedCancel`.

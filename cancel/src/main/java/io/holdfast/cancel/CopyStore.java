@@ -78,11 +78,6 @@ public final class CopyStore {
         activateForwarder(gatewayIndex, _ -> 0).spool.addBatch(batch, onStored);
     }
 
-    public boolean hasCopies(int gatewayIndex) {
-        CopyForwarder forwarder = forwardersByGateway.get(gatewayIndex);
-        return forwarder != null && !forwarder.spool.isEmpty();
-    }
-
     /** Handles a HeldCopiesCommitted. */
     public void onCommitted(DirectBuffer buffer, int offset, int length) {
         requireLayout(COMMITTED_LAYOUT, buffer, offset, length);

@@ -410,6 +410,24 @@ class HeldCopyScenarioTest {
         assertOutcomes("C0", "C1");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void appliesTheCopiesBehindADamagedOneWithoutALogonAfterTheirGatewayHasLostItsDisk(int nodeIndex) {
+        SimulatedNode holder = startNode(nodeIndex);
+        IntStream.range(0, 3).forEach(this::holdCancel);
+        broker.disconnect();
+        origin.powerOff();
+        origin.getDisk().wipe();
+        holder.kill();
+        holder.getDisk().corruptByte(COPY_FILE, 4);
+
+        cluster.repairAll();
+
+        waitUntilRestingOrderCount(1);
+        broker.logOn(true);
+        assertOutcomes("C1", "C2");
+    }
+
     @Test
     void stopsAtAFileOfALaterVersion() {
         SimulatedNode holder = listOtherNodes().getLast();

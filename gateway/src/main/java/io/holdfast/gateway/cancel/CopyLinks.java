@@ -13,6 +13,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
@@ -119,7 +120,11 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
                 client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)) {
             records.passDamage();
         }
-        if (store.hasCopies(client.getClientId()) && records.isRecovered() && hasLeader()) {
+        // A query would make the holders forward the requests that this gateway is submitting itself.
+        if (poller.mayHaveEarlierCopies()
+                && hasLeader()
+                && client.getActiveVersion() >= ClusterVersion.V4
+                && !hasUncommittedRequests()) {
             poller.pollForLostPredecessors(nowNs);
         }
     }

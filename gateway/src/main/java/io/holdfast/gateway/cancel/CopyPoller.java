@@ -21,7 +21,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every node whether it has uncommitted held requests of a gateway, while a Logon or a damaged journal waits for them. */
+/** Asks every node whether it has uncommitted held requests of a gateway, while a Logon or a restarted gateway waits for them. */
 final class CopyPoller {
     private static final long QUERY_INTERVAL_NS = 10_000_000L;
 
@@ -43,6 +43,7 @@ final class CopyPoller {
     private List<NodeId> allNodes = List.of();
 
     private long nextLossQueryNs;
+    private boolean mayHaveEarlierCopies = true;
 
     private static final class Poll {
         private final Map<NodeId, HolderProgress> holders = new HashMap<>();
@@ -65,6 +66,11 @@ final class CopyPoller {
         boolean isDoneSince(NodeId node, long sinceNs) {
             HolderProgress holder = holders.get(node);
             return holder != null && holder.isDoneSince(sinceNs);
+        }
+
+        boolean hasUncommittedRequests(NodeId node) {
+            HolderProgress holder = holders.get(node);
+            return holder != null && holder.hasUncommittedRequests();
         }
 
         boolean hasDeferredCopies(Predicate<BitSet> isAwaited, long nowNs) {
@@ -115,19 +121,28 @@ final class CopyPoller {
                 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
     }
 
+    /** Tells whether some node may have uncommitted requests of this gateway's earlier processes. */
+    boolean mayHaveEarlierCopies() {
+        return mayHaveEarlierCopies;
+    }
+
     /**
      * Tells the leader whether every node has forwarded its copies of this gateway, so that a missing predecessor is lost. Requires
-     * a committed journal. The caller repeats the call while requests of a damaged journal are deferred.
+     * a committed journal. The caller repeats the call while {@link #mayHaveEarlierCopies} holds.
      */
     void pollForLostPredecessors(long nowNs) {
-        // Each query makes the holders repeat their pass, which is of no use while a node has no link.
-        if (nowNs - nextLossQueryNs < 0 || !allNodes.stream().allMatch(this::isLinked)) {
+        if (nowNs - nextLossQueryNs < 0) {
             return;
         }
         nextLossQueryNs = nowNs + QUERY_INTERVAL_NS;
+        // Each query makes the holders repeat their pass, which is of no use while a node has no link.
+        if (!allNodes.stream().allMatch(this::isLinked)) {
+            return;
+        }
         Poll poll = getOrStartPoll(localId.index(), nowNs);
         boolean areAllCopiesForwarded =
                 allNodes.stream().allMatch(node -> poll.isDoneSince(node, nowNs - REPLY_TIMEOUT_NS));
+        mayHaveEarlierCopies = !areAllCopiesForwarded || allNodes.stream().anyMatch(poll::hasUncommittedRequests);
         sendQueries(localId.index(), poll, areAllCopiesForwarded, nowNs);
     }
 
