@@ -1,19 +1,33 @@
-# The wait for an outage's cancels could end before a gateway's first status (open)
+# The wait for an outage's cancels ended on a gateway's outdated status
 
-Found by a model that checked a record of brokers' messages, by reading, as a possible cause of one round with fills.
+**Found by** a model that checked a record of brokers' messages, by reading, as a possible cause of one round with fills.
 
-**How it showed.** Only in a unit test. That round left no log, so this may not have been its cause.
+**Symptom.** All gateways lost the matchers for under 2 s, so their links survived. A sell at one gateway then traded with an order
+whose cancel had its notice at another one, on a slower link.
 
-**Cause.** The leader stopped waiting for a gateway whose last status had no cancels as soon as it heard any message from it. On a new link,
-the gateway's retained copies precede its first status, so the last one was from before the outage.
+**Cause.** The leader stopped waiting for a gateway whose last status had no cancels as soon as it heard any message from it. A surviving link
+first delivers the statuses from the partition's start. On a new link, the retained copies precede the first status.
 
-By reading, a link that survives a partition has the same effect: it first delivers the statuses from the partition's start.
+**Fix.** A status without cancels counts only if its `witnessedIndex` shows an entry from after the outage. Until then, a gateway that
+is heard is awaited like one with cancels.
 
-**Attempt.** `OverdueCancelTracker.pollGateway` counted the last status only while `hasLink` held. That passed the unit test, and the cancel of
-`OverdueCancelScenarioTest.appliesACancelBehindAGrowingBacklogFirst` then went first too. But in `resumesTradingAlthoughAGatewayCannotCatchUp`, no order
-was accepted for 30 s. So that test passes only because this bug ends the wait. With the change, the gateway stopped asking after 9 s, with
-11 MB uncommitted. But 20 s later the matchers still had a status that asked, probably because the new one was queued behind the records and copies
-on its link of 2 Mbit/s. So whenever this race is not hit, a gateway on a slow link may keep the venue waiting for that long. A fix must first let the
-status overtake that queue, or have the leader bound the rounds itself. A stopped venue is worse than this race, so the change was undone.
+**The wait for a slow gateway.** A first attempt was undone, because `resumesTradingAlthoughAGatewayCannotCatchUp` had passed only through this bug.
+Its links of 2 Mbit/s are saturated, so the gateway's statuses are overdue at each leader, which hands over: 90 times in 30 s. Batches
+then reach a re-elected leader behind a gap, so none of their requests is applied, but each counted as progress. They now do so for at most 6 s.
 
-**Test.** `OverdueCancelTrackerTest.awaitsTheFirstStatusOfANewLink` is expected to fail.
+| variant, on the seeds 1 to 12 | trading resumes within 30 s | `appliesADisconnectBehindABacklogOfMoreThanASecondFirst` passes |
+| --- | --- | --- |
+| Before | 9 | 10 |
+| This fix | 12 | 10 |
+| Also no batch or copy behind a full socket | 11 | 8 |
+| That, without the limit of 6 s | 11 | 9 |
+
+The second test's links have 300 kbit/s. Its failures were waits of over 30 s, and are now fills after 21 s. A limit of 3 s failed it on seed 1.
+
+**Tests.** `GatewayPartitionScenarioTest.appliesAHeldCancelFirstBehindTheStatusesOfAShortPartition`,
+`OverdueCancelScenarioTest.appliesACancelAmongTheCopiesBeforeTheFirstStatusFirst` and `OverdueCancelTrackerTest`. The second is the former
+`appliesACancelBehindAGrowingBacklogFirst`, whose expected failure now needs a later cancel. On real processes with proxies, 4 of 4 rounds had fills
+before the fix, and none after it.
+
+**Cost.** After an outage, orders resume up to 0.1 s later, and up to 3 s later if a gateway is heard but hears no matcher. A gateway that
+saturates its links kept the venue waiting for 7 to 29 s on those seeds, where this bug had often ended the wait within a second. The handovers remain.

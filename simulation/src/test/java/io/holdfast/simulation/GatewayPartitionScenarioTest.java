@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,8 +17,7 @@ class GatewayPartitionScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {3200, 3400})
     void appliesAHeldCancelFirstAfterAnEntryOfTheLeader(int partitionMs) {
-        ScriptedBroker seller = venue.getSeller();
-        seller.logOn(true);
+        venue.getSeller().logOn(true);
         venue.runForMs(1000);
         for (GatewayMember gateway : venue.cluster.gateways) {
             venue.cluster.members.forEach(member -> network.partition(member.node, gateway.node));
@@ -29,6 +29,33 @@ class GatewayPartitionScenarioTest {
         network.healAll();
         venue.cluster.members.forEach(member -> network.setLinkConditions(
                 venue.primary, member.node, LinkConditions.IDEAL.withDelayNs(30 * MILLISECOND_NS)));
+
+        assertNoSellTrades();
+    }
+
+    /** The primary's links survive, and first deliver its statuses from before the cancel. */
+    @Test
+    void appliesAHeldCancelFirstBehindTheStatusesOfAShortPartition() {
+        venue.getSeller().logOn(true);
+        venue.runForMs(1000);
+        for (ClusterMember member : venue.cluster.members) {
+            network.partition(member.node, venue.backup);
+            network.blockDirection(member.node, venue.primary);
+            network.setLinkConditions(
+                    venue.primary, member.node, LinkConditions.IDEAL.withDelayNs(1700 * MILLISECOND_NS));
+        }
+        venue.runForMs(300);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+
+        network.healAll();
+        venue.cluster.members.forEach(member -> network.resetLinkConditions(venue.primary, member.node));
+
+        assertNoSellTrades();
+    }
+
+    private void assertNoSellTrades() {
+        ScriptedBroker seller = venue.getSeller();
         for (int index = 0; index < 300; index++) {
             seller.sendMessage("D", "11=S" + index + "|55=SYM0|54=2|38=1|40=2|44=5|59=3");
             venue.runForMs(10);

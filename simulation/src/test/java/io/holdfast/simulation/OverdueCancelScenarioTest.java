@@ -153,14 +153,15 @@ class OverdueCancelScenarioTest {
     }
 
     @Test
+    void appliesACancelAmongTheCopiesBeforeTheFirstStatusFirst() {
+        startOutageWithGrowingBacklog(REPAIR_INDEX + 10);
+
+        assertNoSellTrades();
+    }
+
+    @Test
     void appliesACancelBehindAGrowingBacklogFirst() {
-        startOutageWithSlowBacklog();
-        stepAction = index -> {
-            sendFutileCancels(40);
-            if (index == REPAIR_INDEX + 10) {
-                venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
-            }
-        };
+        startOutageWithGrowingBacklog(REPAIR_INDEX + 600);
 
         KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
     }
@@ -182,6 +183,16 @@ class OverdueCancelScenarioTest {
         assertNoSellTrades();
 
         assertThat(venue.getSeller().listMessages("35=j").size()).isLessThan(MAX_REFUSED_SELL_COUNT);
+    }
+
+    private void startOutageWithGrowingBacklog(int cancelIndex) {
+        startOutageWithSlowBacklog();
+        stepAction = index -> {
+            sendFutileCancels(40);
+            if (index == cancelIndex) {
+                venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+            }
+        };
     }
 
     private void startOutageWithSlowBacklog() {

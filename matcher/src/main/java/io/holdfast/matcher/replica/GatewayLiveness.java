@@ -41,6 +41,7 @@ public final class GatewayLiveness {
 
     private final BitSet idsWithCancels = new BitSet();
     private final BitSet linkedIds = new BitSet();
+    private final Long2LongHashMap witnessedIndexes = new Long2LongHashMap(Long.MIN_VALUE);
 
     /** By gateway: the monotonic time of its last message that was not stale. */
     private final Long2LongHashMap freshInputTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
@@ -119,6 +120,11 @@ public final class GatewayLiveness {
         return idsWithCancels.get(clientId);
     }
 
+    /** Tells whether the gateway sent its last status after the commit of entry {@code entryIndex}. */
+    boolean hasWitnessedEntry(int clientId, long entryIndex) {
+        return witnessedIndexes.get(clientId) >= entryIndex;
+    }
+
     public int countReachableGateways() {
         int gatewayCount = 0;
         for (int clientId = 0; clientId < reachableUntilNs.length; clientId++) {
@@ -132,6 +138,7 @@ public final class GatewayLiveness {
         recordMessage(clientId);
         setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
         linkedIds.set(clientId);
+        witnessedIndexes.put(clientId, Math.max(0, status.witnessedIndex()));
         idsWithCancels.set(clientId, status.mayHaveCancels() == Flag.TRUE);
         roundTripsNs[clientId] = Math.clamp(status.roundTripNs(), 0, MAX_ROUND_TRIP_NS);
         statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;

@@ -36,7 +36,8 @@ public final class GatewayLossGate {
         this.engine = engine;
         this.replica = replica;
         this.liveness = liveness;
-        overdueCancels = new OverdueCancelTracker(liveness, clock);
+        overdueCancels = new OverdueCancelTracker(
+                liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId), clock);
         timeoutNs = timeout.toNanos();
         checkNs = nowNs - CHECK_INTERVAL_NS;
         entryNs = nowNs - MIN_OUTAGE_NS;
@@ -62,12 +63,13 @@ public final class GatewayLossGate {
             return;
         }
         checkNs = nowNs;
+        long newEntryIndex = Math.max(entryIndex + 1, replica.getLastEntryIndex());
         if (nowNs - entryNs >= MIN_OUTAGE_NS || !replica.isServing()) {
             outageEndNs = nowNs;
-            overdueCancels.startWaiting(nowNs);
+            overdueCancels.startWaiting(newEntryIndex, nowNs);
         } else if (liveness.isInOutage()) {
             // The leader's own entries do not show that any gateway is back.
-            overdueCancels.startWaiting(nowNs);
+            overdueCancels.startWaiting(newEntryIndex, nowNs);
         }
         if (replica.getLastEntryIndex() != entryIndex) {
             entryIndex = replica.getLastEntryIndex();
@@ -76,7 +78,7 @@ public final class GatewayLossGate {
         boolean isClosed = nowNs - outageEndNs < timeoutNs + COMMIT_TIMEOUT_NS
                 && IntStream.range(0, liveness.getGatewayCount()).anyMatch(this::mayHaveOverdueOrders);
         if (isClosed && replica.isLeader()) {
-            overdueCancels.startWaiting(nowNs);
+            overdueCancels.startWaiting(newEntryIndex, nowNs);
         }
         boolean awaitsCancels = overdueCancels.pollOverdueCancels(hasLeader, isCommittingCopies, nowNs);
         if (isClosed) {

@@ -1,6 +1,7 @@
 package io.holdfast.matcher.replica;
 
 import io.holdfast.platform.Clock;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -11,6 +12,9 @@ import org.agrona.collections.Long2LongHashMap;
 final class OverdueCancelTracker {
     /** A gateway that commits nothing for this long, as with a hung disk, is no longer awaited. */
     private static final long PROGRESS_TIMEOUT_NS = 3_000_000_000L;
+
+    /** After a leader change, a slow link first delivers batches whose requests are all ignored. This bounds the wait for them. */
+    private static final long REQUEST_TIMEOUT_NS = 2 * PROGRESS_TIMEOUT_NS;
 
     /** Lets a silent gateway dial again, or the holders of its copies forward the next ones. */
     private static final long SILENCE_TIMEOUT_NS = 300_000_000L;
@@ -27,9 +31,16 @@ final class OverdueCancelTracker {
     private static final long STEADY_AGE_TIMEOUT_NS = 1_000_000_000L;
 
     private final GatewayLiveness liveness;
+    private final IntToLongFunction getLastRequestNumber;
     private final Clock clock;
 
+    /** By gateway: the number of its last applied request at the previous poll. */
+    private final Long2LongHashMap requestNumbers = new Long2LongHashMap(Long.MIN_VALUE);
+
     /** By gateway: when its last request was applied. */
+    private final Long2LongHashMap requestTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** By gateway: when its last batch was applied. */
     private final Long2LongHashMap progressTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
 
     /** By gateway: when it was last known to be committing its backlog. */
@@ -38,6 +49,7 @@ final class OverdueCancelTracker {
     private boolean isWaiting;
     private long pollNs;
     private long startNs;
+    private long firstEntryIndex;
     private long gatewayAwaitedNs;
     private long overdueCopyNs = Long.MIN_VALUE;
 
@@ -49,12 +61,15 @@ final class OverdueCancelTracker {
 
     private long steadyAgeStartNs;
 
-    OverdueCancelTracker(GatewayLiveness liveness, Clock clock) {
+    OverdueCancelTracker(GatewayLiveness liveness, IntToLongFunction getLastRequestNumber, Clock clock) {
+        this.getLastRequestNumber = getLastRequestNumber;
         this.liveness = liveness;
         this.clock = clock;
     }
 
-    void startWaiting(long nowNs) {
+    /** {@code firstEntryIndex} is that of an entry that was not committed before the outage. */
+    void startWaiting(long firstEntryIndex, long nowNs) {
+        this.firstEntryIndex = firstEntryIndex;
         isWaiting = true;
         startNs = nowNs;
         steadyAgeStartNs = nowNs;
@@ -110,13 +125,26 @@ final class OverdueCancelTracker {
     }
 
     private boolean pollGateway(int clientId, long nowNs) {
-        if (!liveness.mayHaveCancels(clientId)) {
-            return nowNs - startNs < SILENCE_TIMEOUT_NS && !liveness.wasHeardWithin(clientId, SILENCE_TIMEOUT_NS);
+        // Copies precede a new link's first status, and a surviving link first delivers the outage's statuses.
+        boolean isStatusCurrent = liveness.hasWitnessedEntry(clientId, firstEntryIndex);
+        boolean mayHaveCancels = liveness.mayHaveCancels(clientId);
+        if (isStatusCurrent && !mayHaveCancels) {
+            return false;
         }
-        if (liveness.hasLink(clientId)
-                && nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS) {
+        boolean mayBeSending = (mayHaveCancels && liveness.hasLink(clientId))
+                || (!isStatusCurrent && liveness.wasHeardWithin(clientId, SILENCE_TIMEOUT_NS));
+        if (mayBeSending && pollProgress(clientId, nowNs)) {
             backlogTimesNs.put(clientId, nowNs);
         }
         return nowNs - Math.max(startNs, backlogTimesNs.get(clientId)) < SILENCE_TIMEOUT_NS;
+    }
+
+    private boolean pollProgress(int clientId, long nowNs) {
+        long requestNumber = getLastRequestNumber.applyAsLong(clientId);
+        if (requestNumbers.put(clientId, requestNumber) != requestNumber) {
+            requestTimesNs.put(clientId, nowNs);
+        }
+        return nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS
+                && nowNs - Math.max(startNs, requestTimesNs.get(clientId)) < REQUEST_TIMEOUT_NS;
     }
 }

@@ -8,30 +8,49 @@ import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.GatewayStatusEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.testsupport.KnownIssue;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverdueCancelTrackerTest implements Clock {
     private static final long STEP_NS = 10_000_000L;
+    private static final long FIRST_ENTRY_INDEX = 8;
 
     private final GatewayLiveness liveness = new GatewayLiveness(1, 0);
-    private final OverdueCancelTracker tracker = new OverdueCancelTracker(liveness, this);
+    private long lastRequestNumber;
+    private final OverdueCancelTracker tracker = new OverdueCancelTracker(liveness, _ -> lastRequestNumber, this);
     private long nowNs;
 
     @Test
     void awaitsTheFirstStatusOfANewLink() {
-        recordStatusWithoutCancels();
+        recordStatus(FIRST_ENTRY_INDEX - 1, /* mayHaveCancels= */ false);
         liveness.onLinkClosed(0);
-        tracker.startWaiting(nowNs);
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
 
         // A gateway sends its retained copies before its first status.
-        liveness.recordMessage(0);
+        while (nowNs < 100 * STEP_NS) {
+            liveness.recordMessage(0);
+            assertThat(pollAfterStep()).isTrue();
+        }
 
-        boolean isWaiting = pollAfterStep();
+        recordStatus(FIRST_ENTRY_INDEX, /* mayHaveCancels= */ false);
+        assertThat(pollAfterStep()).isFalse();
+    }
 
-        KnownIssue.expectFailure(
-                "the wait", () -> assertThat(isWaiting).as("the wait").isTrue());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitsBatchesOnlyWhileTheirRequestsAreApplied(boolean areRequestsApplied) {
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
+        recordStatus(FIRST_ENTRY_INDEX, /* mayHaveCancels= */ true);
+
+        while (nowNs < 700 * STEP_NS) {
+            pollAfterStep();
+            lastRequestNumber += areRequestsApplied ? 1 : 0;
+            tracker.onGatewayProgress(0);
+        }
+
+        assertThat(pollAfterStep()).isEqualTo(areRequestsApplied);
     }
 
     @Override
@@ -50,11 +69,12 @@ class OverdueCancelTrackerTest implements Clock {
         return tracker.pollOverdueCancels(/* hasLeader= */ true, /* isCommittingCopies= */ false, nowNs);
     }
 
-    private void recordStatusWithoutCancels() {
+    private void recordStatus(long witnessedIndex, boolean mayHaveCancels) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + GatewayStatusEncoder.BLOCK_LENGTH]);
         new GatewayStatusEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                .mayHaveCancels(Messages.toFlag(false));
+                .witnessedIndex(witnessedIndex)
+                .mayHaveCancels(Messages.toFlag(mayHaveCancels));
         liveness.recordStatus(0, new GatewayStatusDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }
 }
