@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -88,6 +89,26 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         simulator.runFor(SECOND_NS);
 
         assertLastMessage("11=C", "150=4|37=1|41=X");
+    }
+
+    @Test
+    void appliesAResentCancelToTheLatestUseOfARefusedClOrdId() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+        startOutage();
+        refuseReplace("K", "OTHER");
+        refuseReplace("K", "X");
+        primary.pause();
+        broker.sendMessage("F", "11=C|41=K" + BUY);
+        simulator.runFor(SECOND_NS);
+        moveToBackup(false);
+
+        broker.resendMessage(5, "G", "11=K|41=OTHER" + TERMS);
+        broker.resendMessage(6, "G", "11=K|41=X" + TERMS);
+        broker.resendMessage(7, "F", "11=C|41=K" + BUY);
+        simulator.runFor(SECOND_NS);
+
+        KnownIssue.expectFailure("41=OTHER", () -> assertLastMessage("11=C", "150=4|37=1"));
     }
 
     @Test
