@@ -169,3 +169,7 @@ A model that wrote none of these changes read them.
 
 The narrowing of exceptions 11 and 12 only removes excuses, and has had no second reader.
 The model that changed the storage budget accepted the set-up of `AuditAfterTakeoverTest`, the assertion that replaced an expected failure in `ReportRetentionTest`, the replacement in `StorageBudgetTest` and the two corrections of checkers (8d915e08, 290a77ce).
+
+| change | verdict of a model that did not write it |
+| --- | --- |
+| `StorageBudgetTest` bounds its status flood by a count in place of 60 s (73a93f98) | Accepted from the diff. The batches and every assertion on a response are the same, and each response keeps its timeout. Only the bound on the flood's total time is gone, which measured the machine. A venue that never restricts the firm still fails. |
