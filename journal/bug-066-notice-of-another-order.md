@@ -24,7 +24,7 @@ follows a pending or refused request would make a busy gateway late for brokers 
 | --- | --- |
 | evicted | Has its key in a Bloom filter of the day. A request with such a ClOrdID leads nowhere in the cache, and a cancel that names it [asks a matcher](bug-067-no-notice-for-unloaded-order.md). |
 | beyond what the table can load | Continues the load into the filter alone. |
-| not loaded yet | Withholds the notices that follow a pending or refused request until the load ends, and for the connection if the load shows a duplicate. |
+| not loaded yet | Withholds the notices that follow a pending or refused request until the load ends, and [longer](bug-duplicate-withholds-later-notices.md) if the load shows a duplicate. |
 
 **An unreported fill.** After a Logon with more than 8 MiB of undelivered reports, the loaded orders are ahead of the reports sent, and a
 notice included a fill that was still to come. Until those reports are sent, only an order without a fill or a second ClOrdID gets a notice.

@@ -23,5 +23,5 @@ an entry lowers the start, before that entry's reports.
 cached orders current again, so the notice for a reused ClOrdID described the old order. The gateway now adds every fall of the start to
 the start and to all later finish times (`describesNoOrderOfThePreviousDayAfterAClockStepAcrossTheClose`).
 
-**Not covered.** Times still date orders. By reading, an order that finished before a step back can outlast a close that follows within that step, and
+**Not covered.** Times still date orders. [A step before a close](bug-finished-order-outlasts-close.md) was fixed later. By reading,
 a previous day's report that arrives only after the step counts for the current day.

@@ -69,8 +69,8 @@ final class CommandApplier {
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
-        if (state.dayCloser.getDayStartNs() < dayStartNs) {
-            listener.onDayStartLowered();
+        if (state.dayCloser.getDayStartNs() != dayStartNs) {
+            listener.onDayStartChanged();
         }
     }
 
@@ -275,6 +275,7 @@ final class CommandApplier {
     private CommandOutcome closeDay(CloseDayDecoder command, long timestampNs) {
         if (state.dayCloser.closeDay(command.scheduledTimeNs(), timestampNs)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
+            listener.onDayStartChanged();
         }
         return CommandOutcome.OK;
     }

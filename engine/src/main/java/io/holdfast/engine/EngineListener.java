@@ -18,8 +18,8 @@ public interface EngineListener extends SessionListener {
     /** A request that a gateway has refused arrives after a later Logon of its session. */
     default void onLateRefusal(int sessionId) {}
 
-    /** Log time has stepped back to before the start of the trading day. Called before the entry's commands are applied. */
-    default void onDayStartLowered() {}
+    /** The day has closed, or log time has stepped back to before its start. Called before any later command is applied. */
+    default void onDayStartChanged() {}
 
     /** Also called for a repeated registration. */
     default void onClientRegistered(int clientId) {}

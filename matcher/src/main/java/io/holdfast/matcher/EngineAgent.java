@@ -350,8 +350,8 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onDayStartLowered() {
-            gatewayOutput.onDayStartLowered();
+        public void onDayStartChanged() {
+            gatewayOutput.onDayStartChanged();
         }
 
         @Override

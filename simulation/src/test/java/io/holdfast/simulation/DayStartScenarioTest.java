@@ -19,6 +19,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that gets a matcher's reports also has its start of the trading day, by which a notice dates a finished order. */
 class DayStartScenarioTest {
@@ -101,6 +103,50 @@ class DayStartScenarioTest {
         simulator.runFor(2 * SECOND_NS);
 
         assertNoticeInOutage("37=NONE", "39=6");
+    }
+
+    @Test
+    void describesNoOrderOfThePreviousDayAfterAClockStepBeforeTheClose() {
+        simulator.runFor(-CLOCK_STEP_NS);
+        cancelFirmOrders();
+        cluster.matchers.forEach(matcher -> matcher.setClockOffset(CLOCK_STEP_NS));
+        simulator.runFor(2 * SECOND_NS);
+
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+
+        assertNoticeInOutage("37=NONE", "39=6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void describesNoOrderOfThePreviousDayThatAMatcherWithAFastClockHasListed(int matcherIndex) {
+        cancelFirmOrders();
+        cluster.matchers.get(matcherIndex).setClockOffset(-CLOCK_STEP_NS);
+        broker.tryLogOn(SessionVenue.BACKUP, broker.getNextSeqNum(), "141=N");
+        simulator.runFor(2 * SECOND_NS);
+
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+
+        assertNoticeInOutage("37=NONE", "39=6");
+    }
+
+    @Test
+    void describesAnOrderThatEndsRightAfterACloseThatFollowsAClockStep() {
+        simulator.runFor(-CLOCK_STEP_NS);
+        broker.sendMessage("D", "11=IOC" + BUY + "|38=200|40=2|44=5|59=3");
+        simulator.runFor(SECOND_NS);
+        broker.takeMessages();
+        cluster.matchers.forEach(matcher -> matcher.setClockOffset(CLOCK_STEP_NS));
+        simulator.runFor(2 * SECOND_NS);
+
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(2 * MILLISECOND_NS);
+        cancelFirmOrders();
+        simulator.runFor(SECOND_NS);
+
+        assertNoticeInOutage("37=1", "39=4");
     }
 
     /** The leader grants no window until the cancel-on-disconnect of that gateway's session has fired. */

@@ -276,6 +276,23 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         assertLastMessage("11=C", "150=4|37=1");
     }
 
+    @Test
+    void withholdsOnlyTheNoticesThatFollowARequestFromALoadWithADuplicate() {
+        assertResponse("F", "11=K|41=UNKNOWN" + BUY, "35=9");
+        logOnAndStopLoading();
+        refuseReplace("K", "X");
+        endOutage();
+        simulator.runFor(10 * SECOND_NS);
+        startOutage();
+        refuseReplace("AFTER-K", "K");
+        refuseReplace("Y", "X");
+
+        broker.sendMessage("F", "11=C|41=AFTER-K" + BUY);
+
+        assertNotices(OPEN_STATE, "Y");
+        assertThat(broker.listMessages("11=C")).noneMatch(message -> message.contains("|37=1|"));
+    }
+
     private void assertNotice(String clOrdId, String expectedField) {
         assertThat(broker.listMessages("11=" + clOrdId))
                 .as("the notice")

@@ -45,6 +45,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Half of what the matchers take for an outage. */
     private static final long MIN_OUTAGE_NS = 500_000_000L;
 
+    /** More than the order table adds when it rounds a time up. */
+    private static final long DAY_START_MARGIN_NS = 1_000;
+
     private static final int BATCHES_PER_COMMIT = 8;
     private static final long MAX_BATCH_INTERVAL_NS = 1_000_000;
     private static final int SMOOTHED_COMMIT_COUNT = 16;
@@ -88,6 +91,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long dayStartNs;
     private long dayEndNs;
     private long dayShiftNs;
+    private long maxShiftedTimeNs;
     private long dayEntryTerm;
     private long dayEntryIndex;
     private long leaderDirectoryVersion;
@@ -200,11 +204,13 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /**
-     * Returns by how much the day's start has fallen in all, as log time stepped back. The starts returned here include it, so they
-     * never fall, and an order of a closed day stays before them. It must be added to a time that is compared with them.
+     * Returns a report's time on the scale of the starts returned here. Those never fall, and at a close they pass every time
+     * returned so far, so an order of a closed day stays before them whatever the matchers' clocks do.
      */
-    public long getDayShiftNs() {
-        return dayShiftNs;
+    public long shiftReportTime(long transactTimeNs) {
+        long shiftedTimeNs = transactTimeNs + dayShiftNs;
+        maxShiftedTimeNs = Math.max(maxShiftedTimeNs, shiftedTimeNs);
+        return shiftedTimeNs;
     }
 
     /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
@@ -412,6 +418,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             dayEntryIndex = status.appliedIndex();
             if (status.dayStartNs() > 0 && status.dayStartNs() < dayStartNs) {
                 dayShiftNs += dayStartNs - status.dayStartNs();
+            } else if (dayStartNs > 0 && status.dayStartNs() > dayStartNs && activeVersion >= ClusterVersion.V4) {
+                // From that version on, this status precedes the new day's reports.
+                dayShiftNs = Math.max(dayShiftNs, maxShiftedTimeNs + DAY_START_MARGIN_NS - status.dayStartNs());
             }
             dayStartNs = status.dayStartNs();
             dayEndNs = status.dayEndNs();

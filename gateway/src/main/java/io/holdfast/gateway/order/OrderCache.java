@@ -2,6 +2,7 @@ package io.holdfast.gateway.order;
 
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The last reported state of one session's orders, by a seeded 64-bit hash of the ClOrdID, for pending notices. Every ClOrdID
@@ -13,6 +14,9 @@ public final class OrderCache {
     /** Beyond what admission allows, so only orders in flight or from another gateway reach it. */
     private static final int STORED_ORDERS_PER_FREE_ENTRY = 3;
 
+    /** From this count on, every key counts as unverified. */
+    private static final int MAX_UNVERIFIED_KEY_COUNT = 1024;
+
     private final OrderTable table;
     private final OrderOwner owner;
     private final long seed;
@@ -20,6 +24,9 @@ public final class OrderCache {
     private boolean isReleased;
     private boolean isLoading;
     private boolean hasLinkedDuplicate;
+
+    /** The keys of the pending and refused requests from during a load, and of those that have named one of them since. */
+    private final LongHashSet unverifiedKeys = new LongHashSet();
 
     /** Creates the cache of a firm's only session. */
     public OrderCache(OrderTable table) {
@@ -125,6 +132,9 @@ public final class OrderCache {
     /** {@code isLoading} says that the matchers have yet to list some of the session's ClOrdIDs. */
     public void setLoading(boolean isLoading) {
         this.isLoading = isLoading;
+        if (!mayHaveLinkedDuplicate()) {
+            unverifiedKeys.clear();
+        }
     }
 
     boolean isLoading() {
@@ -138,6 +148,18 @@ public final class OrderCache {
     /** Tells whether a pending or refused request may have passed for the first use of its ClOrdID, although it is a duplicate. */
     boolean mayHaveLinkedDuplicate() {
         return isLoading || hasLinkedDuplicate;
+    }
+
+    /** Takes note that a pending or refused request has passed for the first use of {@code key}. {@code targetKey} is what it names, or 0. */
+    void onKeyAssumed(long key, long targetKey) {
+        if ((isLoading || unverifiedKeys.contains(targetKey)) && unverifiedKeys.size() < MAX_UNVERIFIED_KEY_COUNT) {
+            unverifiedKeys.add(key);
+        }
+    }
+
+    /** Tells whether the pending or refused request with {@code key} may be a duplicate, or may have named one. */
+    boolean mayFollowDuplicate(long key) {
+        return isLoading || unverifiedKeys.size() >= MAX_UNVERIFIED_KEY_COUNT || unverifiedKeys.contains(key);
     }
 
     public long getOpenOrderCount() {

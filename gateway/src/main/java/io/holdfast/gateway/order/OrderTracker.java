@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -39,14 +40,14 @@ public final class OrderTracker {
     private final UnsafeBuffer text = new UnsafeBuffer();
     private final LongSupplier dayStartNs;
     private final LongSupplier reportedDayStartNs;
-    private final LongSupplier dayShiftNs;
+    private final LongUnaryOperator shiftReportTime;
 
     /**
-     * The first two supply the start of the current trading day, plus {@code dayShiftNs}. Only {@code dayStartNs} assumes that a
+     * The first two supply the start of the current trading day, on the scale of {@code shiftReportTime}. Only {@code dayStartNs} assumes that a
      * close occurs on schedule.
      */
-    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs, LongSupplier dayShiftNs) {
-        this.dayShiftNs = dayShiftNs;
+    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs, LongUnaryOperator shiftReportTime) {
+        this.shiftReportTime = shiftReportTime;
         this.dayStartNs = dayStartNs;
         this.reportedDayStartNs = reportedDayStartNs;
     }
@@ -215,7 +216,7 @@ public final class OrderTracker {
     /** Tells whether the notice of {@code request} would rely on an earlier request that may be a duplicate. */
     public boolean mayFollowDuplicate(OrderCache cache, OrderRequestDecoder request) {
         long key = cache.mayHaveLinkedDuplicate() ? computeNoticeKey(cache, request) : 0;
-        return key != 0 && isPendingOrRefused(cache, key);
+        return key != 0 && cache.mayFollowDuplicate(key) && isPendingOrRefused(cache, key);
     }
 
     /** Tells whether the order of the notice of {@code request} may have been filled, replaced or ended since its acknowledgement. */
@@ -369,6 +370,7 @@ public final class OrderTracker {
         switch (request.requestType()) {
             case NEW_ORDER -> {
                 setUnreportedState(request);
+                cache.onKeyAssumed(key, /* targetKey= */ 0);
                 cache.putOrder(key, state, false, nowNs);
             }
             case REPLACE -> linkKey(cache, key, AliasType.PENDING_REPLACE, request, nowNs);
@@ -382,9 +384,10 @@ public final class OrderTracker {
 
     private void putKeyWithoutOrder(OrderCache cache, long key, OrderRequestDecoder request, long nowNs) {
         setUnreportedState(request);
-        state.finishTimeNs =
-                Math.max(reportedDayStartNs.getAsLong(), Receipt.getTimeNs(request.receipt()) + dayShiftNs.getAsLong());
+        state.finishTimeNs = Math.max(
+                reportedDayStartNs.getAsLong(), shiftReportTime.applyAsLong(Receipt.getTimeNs(request.receipt())));
         cache.removeKey(key, nowNs);
+        cache.onKeyAssumed(key, /* targetKey= */ 0);
         cache.putOrder(key, state, true, nowNs);
     }
 
@@ -392,6 +395,7 @@ public final class OrderTracker {
     private void linkKey(OrderCache cache, long key, AliasType type, OrderRequestDecoder request, long nowNs) {
         long targetKey = computeTargetKey(cache, request);
         if (findCurrentOrder(cache, targetKey)) {
+            cache.onKeyAssumed(key, targetKey);
             cache.addAlias(key, type, targetKey, nowNs);
         } else {
             cache.removeKey(key, nowNs);
@@ -470,7 +474,7 @@ public final class OrderTracker {
         state.ordStatus = report.ordStatus();
         // An expiry is reported after the close of its day.
         state.finishTimeNs =
-                report.ordStatus() == STATUS_EXPIRED ? 0 : report.transactTimeNs() + dayShiftNs.getAsLong();
+                report.ordStatus() == STATUS_EXPIRED ? 0 : shiftReportTime.applyAsLong(report.transactTimeNs());
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

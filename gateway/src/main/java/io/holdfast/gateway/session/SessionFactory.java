@@ -77,7 +77,7 @@ public final class SessionFactory {
         translator = new RequestTranslator(client::getActiveVersion, settings.regulatoryTags());
         recordWriter = new RecordWriter(records);
         orderTracker = new OrderTracker(
-                () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::getDayShiftNs);
+                () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::shiftReportTime);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
         lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));

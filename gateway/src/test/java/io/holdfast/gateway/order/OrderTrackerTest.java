@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OrderTrackerTest {
     private static final long MINUTE_NS = 60_000_000_000L;
 
-    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE, () -> 0, () -> 0);
+    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE, () -> 0, timeNs -> timeNs);
     private final OrderCache cache = new OrderCache(new OrderTable(1, 1L << 30));
     private final PendingAmendments amendments = new PendingAmendments(new ByteBudget(1L << 30));
 
@@ -61,7 +61,7 @@ class OrderTrackerTest {
 
     @Test
     void keepsARefusedOrderWhileTheTableEvictsOlderOnes() {
-        OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0, () -> 0);
+        OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0, timeNs -> timeNs);
         OrderTable table = new OrderTable(1, 1L << 20);
         OrderCache quietCache = new OrderCache(table);
         OrderCache busyCache = new OrderCache(table);
@@ -80,7 +80,7 @@ class OrderTrackerTest {
     @Test
     void linksNoDuplicateOfAnEvictedClOrdIdUntilTheNextClose() {
         AtomicLong dayStartNs = new AtomicLong();
-        OrderTracker todaysTracker = new OrderTracker(dayStartNs::get, dayStartNs::get, () -> 0);
+        OrderTracker todaysTracker = new OrderTracker(dayStartNs::get, dayStartNs::get, timeNs -> timeNs);
         OrderTable table = new OrderTable(1, 1L << 20);
         table.setDayStartSupplier(dayStartNs::get);
         OrderCache busyCache = new OrderCache(table);

@@ -96,7 +96,7 @@ public final class GatewayOutput implements Agent {
     }
 
     /** The status must precede the entry's reports, which a gateway would otherwise take for an earlier day's. */
-    public void onDayStartLowered() {
+    public void onDayStartChanged() {
         sendStatusOrClose(environment.getClock().getNanoTime());
     }
 
