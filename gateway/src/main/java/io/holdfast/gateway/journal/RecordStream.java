@@ -29,6 +29,7 @@ public final class RecordStream {
     private static final long GROUP_COMMIT_INTERVAL_NS = 40_000_000L;
 
     private static final long MARK_INTERVAL_NS = 250_000_000L;
+    private static final long MARK_REPEAT_DELAY_NS = 2 * MARK_INTERVAL_NS;
     private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;
     private static final int MAX_BYPASSED_BYTES = 16 * 1024 * 1024;
     private static final long NEVER = Long.MAX_VALUE;
@@ -47,6 +48,7 @@ public final class RecordStream {
     private long lastJournalWriteNs;
     private long nextMark;
     private long nextMarkNs;
+    private long markRepeatNs;
     private long markPosition;
     private long committedPositionAtMark;
 
@@ -230,6 +232,7 @@ public final class RecordStream {
         } else if (nextMark != 0 && journal.getDurableMark() == nextMark) {
             appendMark();
         }
+        repeatMarkIfDue(nowNs);
         if (!journal.canWrite(nowNs)) {
             return;
         }
@@ -300,6 +303,16 @@ public final class RecordStream {
                 && !isBypassed
                 && (markPosition == 0
                         || (isRecovered() && committedPosition > committedPositionAtMark && nowNs - nextMarkNs >= 0));
+    }
+
+    /** The matchers take a second without entries for an outage, so the last mark repeats while the disk delays the next. */
+    private void repeatMarkIfDue(long nowNs) {
+        if (!isRecovered() || committedPosition < markPosition) {
+            markRepeatNs = nowNs + MARK_REPEAT_DELAY_NS;
+        } else if (nowNs - markRepeatNs >= 0) {
+            markRepeatNs = nowNs + MARK_REPEAT_DELAY_NS;
+            markPosition = append(markBuffer, 0, markBuffer.capacity());
+        }
     }
 
     private void releaseEntries() {
