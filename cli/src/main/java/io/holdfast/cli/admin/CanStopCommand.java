@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
@@ -124,7 +125,14 @@ public final class CanStopCommand extends AdminCommand {
                 NodeId.ofGateway(members.findPreviousMember(gateway.index()))));
         Set<String> unknownNames = new TreeSet<>(sessionNames);
         for (BrokerEntry broker : brokers) {
-            if (unknownNames.contains(broker.senderCompId()) || broker.gateway().equalsIgnoreCase(gateway.toString())) {
+            boolean isLoggedOn = unknownNames.contains(broker.senderCompId());
+            boolean isPrimary = broker.gateway().equalsIgnoreCase(gateway.toString());
+            if (isLoggedOn && isPrimary && broker.findBackupIndex(gateways).equals(OptionalInt.of(gateway.index()))) {
+                return Optional.of("it is both addresses of " + broker.senderCompId() + " in " + BrokersFile.FILE_NAME
+                        + "; run 'holdfast sessions move " + broker.senderCompId() + " " + gateway
+                        + "', and send the broker its new backup address");
+            }
+            if (isLoggedOn || isPrimary) {
                 broker.findOtherGateway(gateways, gateway).ifPresent(other -> {
                     requiredGateways.add(other);
                     unknownNames.remove(broker.senderCompId());

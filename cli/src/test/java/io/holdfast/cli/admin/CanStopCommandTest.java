@@ -80,6 +80,20 @@ class CanStopCommandTest {
         assertThat(approvalCount).isGreaterThan(SEED_COUNT / 5);
     }
 
+    @Test
+    void refusesGatewayThatIsBothAddressesOfLoggedOnSession() {
+        List<GatewayConfig> gateways = List.of(new GatewayConfig("host", 0, 0, 0), new GatewayConfig("host", 1, 0, 0));
+        ClusterStatus status = new ClusterStatus(IntStream.range(0, gateways.size())
+                .mapToObj(id -> createStatus(NodeId.ofGateway(id), NodeState.READY, null, 0))
+                .toList());
+        List<BrokerEntry> brokers = List.of(createBroker("A", 0, 1), createBroker("B", 0, 0));
+
+        assertThat(CanStopCommand.checkGateway(gateways, status, NodeId.ofGateway(0), List.of("A", "B"), brokers))
+                .hasValueSatisfying(obstacle -> assertThat(obstacle).contains("sessions move B gateway-0"));
+        assertThat(CanStopCommand.checkGateway(gateways, status, NodeId.ofGateway(0), List.of("A"), brokers))
+                .isEmpty();
+    }
+
     private static Optional<String> checkFollower(NodeStatus follower) {
         NodeStatus leader = createStatus(NodeId.ofMatcher(0), NodeState.LEADER, null, COMMIT_INDEX);
         NodeStatus stopped = createStatus(NodeId.ofMatcher(1), NodeState.FOLLOWER, null, COMMIT_INDEX);
