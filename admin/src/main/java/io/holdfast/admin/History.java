@@ -98,6 +98,10 @@ public final class History {
         }));
     }
 
+    boolean isWriting() {
+        return isWriting;
+    }
+
     /** Returns a count that rises after each addition to any file. */
     long getChangeCount() {
         return changeCount;

@@ -68,6 +68,13 @@ public final class HistoryReplicator {
                                 && clock.getNanoTime() - peer.lastPageNs < PEER_TIMEOUT_NS);
     }
 
+    /** Tells whether a matcher is linked, and none has yet stored every event of this node. */
+    public boolean isAwaitingFirstCopy() {
+        List<Peer> matchers = peers.stream().filter(Peer::isMatcher).toList();
+        return !matchers.isEmpty()
+                && (history.isWriting() || matchers.stream().noneMatch(peer -> peer.sender.isCaughtUp()));
+    }
+
     public void pollTimer(long nowNs) {
         for (int index = 0; index < peers.size(); index++) {
             if (peers.get(index).isMatcher()) {

@@ -48,6 +48,11 @@ final class HistorySender {
         }
     }
 
+    /** Tells whether the peer has stored all that the files have. */
+    boolean isCaughtUp() {
+        return fileIndex > positions.length && passChangeCount == history.getChangeCount();
+    }
+
     void onPageStored(long storedPageNumber) {
         if (isAnswerExpected && storedPageNumber == pageNumber) {
             if (fileIndex == positions.length) {

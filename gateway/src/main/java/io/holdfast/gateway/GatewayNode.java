@@ -50,6 +50,7 @@ public final class GatewayNode implements Agent {
     public static final int DEFAULT_MAX_IN_FLIGHT_COUNT = 8192;
     private static final long POLL_INTERVAL_NS = 1_000_000L;
     private static final long SHUTDOWN_TIMEOUT_NS = 3_000_000_000L;
+    private static final long HISTORY_COPY_TIMEOUT_NS = 1_000_000_000L;
 
     /** A smaller venue's first load is light enough for cold code, and should not wait for the warm-up. */
     private static final int MIN_WARM_UP_SESSION_COUNT = 1000;
@@ -76,7 +77,7 @@ public final class GatewayNode implements Agent {
     private final MembershipView membership;
     private final PeerLossReporter peerLinks;
     private @Nullable Runnable onShutdown;
-    private long shutdownDeadlineNs;
+    private long shutdownStartNs;
 
     private boolean isWarmingUp;
 
@@ -219,7 +220,7 @@ public final class GatewayNode implements Agent {
     /** Logs every session out, and runs {@code onDone} once their closing records and the witness are durable, or time is up. */
     public void requestShutdown(Runnable onDone) {
         onShutdown = onDone;
-        shutdownDeadlineNs = environment.getClock().getNanoTime() + SHUTDOWN_TIMEOUT_NS;
+        shutdownStartNs = environment.getClock().getNanoTime();
         fixPort.stopServing();
     }
 
@@ -292,11 +293,17 @@ public final class GatewayNode implements Agent {
     private void finishShutdownIfDue(long nowNs) {
         Runnable onDone = onShutdown;
         if (onDone != null
-                && (nowNs - shutdownDeadlineNs >= 0
+                && !isAwaitingHistoryCopy(nowNs)
+                && (nowNs - shutdownStartNs >= SHUTDOWN_TIMEOUT_NS
                         || (!scheduler.hasSessions() && records.isReleased() && client.storeFinalWitness()))) {
             onShutdown = null;
             onDone.run();
         }
+    }
+
+    /** A retired gateway never returns, so only a copy keeps its last commands. */
+    private boolean isAwaitingHistoryCopy(long nowNs) {
+        return nowNs - shutdownStartNs < HISTORY_COPY_TIMEOUT_NS && historyReplicator.isAwaitingFirstCopy();
     }
 
     private final class Listener implements ClusterListener {
