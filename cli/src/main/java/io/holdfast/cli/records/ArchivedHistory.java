@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -27,6 +28,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ArchivedHistory {
     /** Bounds the search for a gateway that has never returned. */
     private static final int MAX_LATER_DAY_COUNT = 7;
+
+    /** Bounds the search for a ClOrdID that no order ever had. */
+    private static final int MAX_EARLIER_DAY_COUNT = 7;
 
     private final DateReader reader;
     private final SessionIdentities sessions;
@@ -79,6 +83,24 @@ final class ArchivedHistory {
                 return;
             }
         }
+    }
+
+    /** Returns the session's messages of the consecutive days before the date, if {@code archive} has any. */
+    Optional<ArchivedHistory> openEarlierDays(Archive archive) {
+        int firstDayNumber = reader.getFiles().getFirst().day().dayNumber();
+        List<ArchiveFile> files = archive.listFilesAfter(firstDayNumber - MAX_EARLIER_DAY_COUNT - 1).stream()
+                .filter(file -> file.day().dayNumber() < firstDayNumber)
+                .toList();
+        SessionIdentities earlierSessions = new SessionIdentities();
+        return DateReader.createReaders(archive, files, earlierSessions).stream()
+                .filter(earlierReader -> earlierReader.getLastDayNumber() == firstDayNumber - 1)
+                .findFirst()
+                .map(earlierReader ->
+                        new ArchivedHistory(earlierReader, earlierSessions, new FailoverIndex(), senderCompId));
+    }
+
+    LongStream listSealTimesNs() {
+        return reader.getFiles().stream().mapToLong(file -> file.day().sealTimeNs());
     }
 
     void readMessages(Consumer<StoredMessage> consumer) {

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,13 +82,12 @@ public final class AuditCommand implements Runnable {
         source.listAmendments(sessionId)
                 .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
         trailCheck.addAmender(amender);
-        printMessages(
-                consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer),
-                source::listSealTimesNs);
+        History history = consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer);
+        printMessages(history, createSelector(history, source::listSealTimesNs));
         trailCheck.requireExactTrail();
     }
 
-    private void printArchivedDate(Archive archive, LocalDate archivedDate) {
+    void printArchivedDate(Archive archive, LocalDate archivedDate) {
         List<ArchiveFile> days = archive.findDays(archivedDate);
         if (days.isEmpty()) {
             throw new CommandException(CommandException.REFUSED, "no day closed on " + archivedDate);
@@ -100,9 +100,7 @@ public final class AuditCommand implements Runnable {
             history.addLaterAmendments(archive);
             trailCheck.addAmender(history.getAmender());
         }
-        printMessages(
-                consumer -> histories.forEach(history -> history.readMessages(consumer)),
-                () -> days.stream().mapToLong(file -> file.day().sealTimeNs()));
+        printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         readers.forEach(DateReader::requireAllExpiries);
@@ -111,16 +109,46 @@ public final class AuditCommand implements Runnable {
         trailCheck.requireExactTrail();
     }
 
-    private void printMessages(History history, Supplier<LongStream> sealTimesNs) {
-        int sessionId = getSessionId();
-        Consumer<Consumer<AuditRecord>> pass = consumer -> history.readMessages(
-                message -> consumer.accept(new AuditRecord(sessions, failovers, sessionId, message)));
+    /** A response may name a GTC order by a ClOrdID that only the messages of earlier days tie to that order. */
+    private OrderSelector createDateSelector(Archive archive, List<ArchivedHistory> histories) {
+        OrderSelector selector = createArchiveSelector(histories);
+        ArchivedHistory earlierDays = selector.hasUnboundClOrdIds()
+                ? histories.getFirst().openEarlierDays(archive).orElse(null)
+                : null;
+        if (earlierDays == null) {
+            return selector;
+        }
+        OrderSelector extendedSelector = createArchiveSelector(
+                Stream.concat(Stream.of(earlierDays), histories.stream()).toList());
+        readRecords(earlierDays::readMessages, extendedSelector::isSelected);
+        return extendedSelector;
+    }
+
+    private OrderSelector createArchiveSelector(List<ArchivedHistory> histories) {
+        return createSelector(
+                joinHistories(histories), () -> histories.stream().flatMapToLong(ArchivedHistory::listSealTimesNs));
+    }
+
+    private OrderSelector createSelector(History history, Supplier<LongStream> sealTimesNs) {
         OrderSelector selector = new OrderSelector(clOrdId, orderId);
         if (clOrdId != null || orderId != null) {
-            selector.findOrderIds(pass, sealTimesNs.get());
+            selector.findOrderIds(consumer -> readRecords(history, consumer), sealTimesNs.get());
         }
+        return selector;
+    }
+
+    private static History joinHistories(List<ArchivedHistory> histories) {
+        return consumer -> histories.forEach(history -> history.readMessages(consumer));
+    }
+
+    private void readRecords(History history, Consumer<AuditRecord> consumer) {
+        int sessionId = getSessionId();
+        history.readMessages(message -> consumer.accept(new AuditRecord(sessions, failovers, sessionId, message)));
+    }
+
+    private void printMessages(History history, OrderSelector selector) {
         AtomicBoolean isFound = new AtomicBoolean();
-        pass.accept(record -> {
+        readRecords(history, record -> {
             boolean isSelected = selector.isSelected(record);
             pendingStatuses.addRecord(record, isSelected);
             if (isSelected) {

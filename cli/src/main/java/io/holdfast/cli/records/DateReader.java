@@ -55,6 +55,10 @@ final class DateReader {
         return readers;
     }
 
+    List<ArchiveFile> getFiles() {
+        return files;
+    }
+
     int getLastDayNumber() {
         return files.getLast().day().dayNumber();
     }

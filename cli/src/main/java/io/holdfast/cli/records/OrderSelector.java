@@ -38,6 +38,9 @@ final class OrderSelector {
     /** The tracked ClOrdIDs of the orders that were acknowledged before the trail begins. */
     private final Map<String, Long> earlierOrderIdsByClOrdId = new HashMap<>();
 
+    /** The ClOrdIDs by which a response names its order, and whose order the trail does not give. */
+    private final Set<String> unboundClOrdIds = new HashSet<>();
+
     OrderSelector(@Nullable String clOrdId, @Nullable Long orderId) {
         this.clOrdId = clOrdId;
         this.orderId = orderId;
@@ -63,6 +66,11 @@ final class OrderSelector {
         }
     }
 
+    /** Tells, after {@link #findOrderIds}, whether messages from before the trail may change the selection. */
+    boolean hasUnboundClOrdIds() {
+        return !unboundClOrdIds.isEmpty();
+    }
+
     /** Takes every message in order, because a BusinessMessageReject names its order only by an earlier ClOrdID. */
     boolean isSelected(AuditRecord record) {
         if (clOrdId == null && orderId == null) {
@@ -78,7 +86,7 @@ final class OrderSelector {
     private void findEarlierOrders(Consumer<Consumer<AuditRecord>> pass) {
         Set<String> unseenClOrdIds = new HashSet<>(trackedClOrdIds);
         MutableLong firstOrderId = new MutableLong(Long.MAX_VALUE);
-        pass.accept(record -> {
+        pass.accept(createUnboundClOrdIdFinder().andThen(record -> {
             List<String> clOrdIds = record.listClOrdIds();
             if (!record.isReport() || clOrdIds.isEmpty()) {
                 return;
@@ -91,7 +99,21 @@ final class OrderSelector {
                 earlierOrderIdsByClOrdId.put(clOrdIds.getLast(), reportOrderId);
             }
             unseenClOrdIds.remove(clOrdIds.getFirst());
-        });
+        }));
+        unboundClOrdIds.removeAll(earlierOrderIdsByClOrdId.keySet());
+    }
+
+    private Consumer<AuditRecord> createUnboundClOrdIdFinder() {
+        Set<String> unseenClOrdIds = new HashSet<>(trackedClOrdIds);
+        return record -> {
+            List<String> clOrdIds = record.listClOrdIds();
+            if (record.namesOrderOnlyByClOrdId()
+                    && findOrderId(record) == 0
+                    && unseenClOrdIds.contains(clOrdIds.getLast())) {
+                unboundClOrdIds.add(clOrdIds.getLast());
+            }
+            clOrdIds.forEach(unseenClOrdIds::remove);
+        };
     }
 
     private Consumer<AuditRecord> createOrderFinder(Set<String> clOrdIdsToTrack) {

@@ -1,0 +1,167 @@
+package io.holdfast.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.holdfast.engine.archive.ArchiveBlock;
+import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.engine.archive.BlockAddress;
+import io.holdfast.engine.archive.DayId;
+import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.protocol.sbe.BusinessRejectEncoder;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.NumberedRunEncoder;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.ReportEncoder;
+import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import io.holdfast.testsupport.KnownIssue;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** On day 0, the GTC order 1 is entered as A and replaced by B. A later day has a refused status request for A. */
+class AuditCommandTest {
+    private static final int DAY_COUNT = 9;
+
+    private final List<Item> items = new ArrayList<>();
+
+    private record Item(int dayNumber, UnsafeBuffer message) {}
+
+    AuditCommandTest() {
+        addReport(0, RequestType.NEW_ORDER, '0', "A", "");
+        addReport(0, RequestType.REPLACE, '5', "B", "A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7})
+    void followsClOrdIdThatWasReplacedOnEarlierDate(int dayNumber) {
+        addStatusReject(dayNumber);
+        addReport(dayNumber, RequestType.NONE, 'F', "B", "");
+
+        assertThat(listMsgTypes(dayNumber, "--order-id=1")).containsExactlyInAnyOrder("j", "8");
+        assertThat(listMsgTypes(dayNumber, "--cl-ord-id=A")).containsExactlyInAnyOrder("j", "8");
+        assertThat(listMsgTypes(dayNumber, "--cl-ord-id=B")).containsExactlyInAnyOrder("j", "8");
+    }
+
+    @Test
+    void selectsRejectOfOrderWithoutReportOnTheDate() {
+        addStatusReject(1);
+
+        assertThat(listMsgTypes(1, "--order-id=1")).containsExactly("j");
+    }
+
+    @Test
+    void omitsRejectAfterTheCloseThatFreedItsClOrdId() {
+        addReport(1, RequestType.NONE, 'F', "B", "").ordStatus((byte) '2');
+        addStatusReject(2);
+
+        assertThatThrownBy(() -> listMsgTypes(2, "--order-id=1")).hasMessageContaining("no stored report");
+    }
+
+    @Test
+    void followsClOrdIdThatWasReplacedEightDaysEarlier() {
+        addStatusReject(8);
+        addReport(8, RequestType.NONE, 'F', "B", "");
+
+        List<String> msgTypes = listMsgTypes(8, "--order-id=1");
+
+        KnownIssue.expectFailure("chain", () -> assertThat(msgTypes).as("chain").containsExactlyInAnyOrder("j", "8"));
+    }
+
+    private List<String> listMsgTypes(int dayNumber, String option) {
+        AuditCommand command = CommandLine.populateCommand(new AuditCommand(), "S1", option);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        PrintStream originalOutput = System.out;
+        System.setOut(new PrintStream(output, true, UTF_8));
+        try {
+            command.printArchivedDate(new ItemArchive(), LocalDate.ofEpochDay(dayNumber));
+        } finally {
+            System.setOut(originalOutput);
+        }
+        return output.toString(UTF_8)
+                .lines()
+                .map(line -> line.replaceFirst(".*\\|35=(.).*", "$1"))
+                .toList();
+    }
+
+    private ReportEncoder addReport(
+            int dayNumber, RequestType type, char execType, String clOrdId, String origClOrdId) {
+        return new ReportEncoder()
+                .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
+                .requestType(type)
+                .execType((byte) execType)
+                .ordStatus((byte) '0')
+                .side((byte) '1')
+                .orderType(OrderType.LIMIT)
+                .timeInForce(TimeInForce.GOOD_TILL_CANCEL)
+                .orderId(1)
+                .transactTimeNs(TimeUnit.DAYS.toNanos(dayNumber))
+                .clOrdId(clOrdId)
+                .origClOrdId(origClOrdId)
+                .symbol("SYM");
+    }
+
+    private void addStatusReject(int dayNumber) {
+        new NumberedRunEncoder()
+                .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
+                .firstSeqNum(4)
+                .lastReportIndex(2);
+        new BusinessRejectEncoder()
+                .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
+                .transactTimeNs(TimeUnit.DAYS.toNanos(dayNumber))
+                .refMsgType("H")
+                .refId("A");
+    }
+
+    private UnsafeBuffer addItem(int dayNumber) {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[512]);
+        items.add(new Item(dayNumber, message));
+        return message;
+    }
+
+    private final class ItemArchive implements Archive {
+        @Override
+        public List<ArchiveFile> findDays(LocalDate date) {
+            return listFilesAfter((int) date.toEpochDay() - 1).subList(0, 1);
+        }
+
+        @Override
+        public List<ArchiveFile> listFilesAfter(int dayNumber) {
+            return IntStream.range(Math.max(0, dayNumber + 1), DAY_COUNT)
+                    .mapToObj(number -> new ArchiveFile(
+                            new DayId(number, TimeUnit.HOURS.toNanos(24L * number + 17)),
+                            LocalDate.ofEpochDay(number),
+                            0))
+                    .toList();
+        }
+
+        @Override
+        public boolean readDay(ArchiveFile file, SessionIdentities sessions, ItemDecoder.ItemHandler handler) {
+            sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
+            items.stream()
+                    .filter(item -> item.dayNumber() == file.day().dayNumber())
+                    .forEach(item -> handler.onItem(item.message(), /* isOfDay= */ true));
+            return true;
+        }
+
+        @Override
+        public ArchiveBlock readBlock(ArchiveFile file, BlockAddress address) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void requireWholeDate(LocalDate date) {}
+    }
+}
