@@ -215,6 +215,16 @@ class RunningClusterTest {
     }
 
     @Test
+    void failsLocalUpWhileEveryGatewayIsDrained() {
+        runAdminCommand("drain-gateway", "gateway-0").assertSuccess();
+        try {
+            runCommand("local", "up", "--dir", directory).assertFailure(REFUSED, "every gateway is drained");
+        } finally {
+            runAdminCommand("drain-gateway", "gateway-0", "--undo").assertSuccess();
+        }
+    }
+
+    @Test
     void answersCanStopWithoutUsableBrokersFile() throws IOException {
         Path brokersFile = directory.resolve("brokers.csv");
         String content = Files.readString(brokersFile);

@@ -1,9 +1,11 @@
 package io.holdfast.cli.local;
 
+import io.holdfast.cli.CommandException;
 import io.holdfast.cli.ConfigLock;
 import io.holdfast.cli.NodeNames;
 import io.holdfast.cli.operator.ClusterStatus;
 import io.holdfast.cli.operator.DefinitionChanges;
+import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class LocalCommand {
             cluster.startAll();
             ClusterStatus status = cluster.waitUntilReady(Duration.ofSeconds(timeoutSeconds));
             ConfigLock.runLocked(cluster.getClusterFile().path(), () -> applyEditedRows(cluster));
+            requireOpenFixPort(status.listGateways());
             System.out.println(
                     "Ready. The leader is " + status.findLeader().orElseThrow().node()
                             + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
@@ -49,6 +52,15 @@ public final class LocalCommand {
     @Command(name = "down", description = "Stop the nodes. Data stays.")
     void stopCluster(@Mixin DirectoryOption directory) {
         System.out.println("Stopped " + LocalCluster.stopAll(directory.getPath()) + " nodes.");
+    }
+
+    private static void requireOpenFixPort(List<NodeStatus> gateways) {
+        if (!gateways.isEmpty() && gateways.stream().allMatch(NodeStatus::isDraining)) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "every gateway is drained, so no order is accepted; run 'holdfast drain-gateway "
+                            + gateways.getFirst().node() + " --undo'");
+        }
     }
 
     private static void applyEditedRows(LocalCluster cluster) {

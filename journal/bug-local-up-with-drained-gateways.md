@@ -1,0 +1,13 @@
+# `local up` prints "Ready" while every gateway is drained
+
+**Found by:** A model that tested the operator's tools.
+
+**Symptom:** After the drain of the only gateway, `local up` exited with 0, and the FIX port refused connections.
+
+**Cause:** It checked only that each gateway follows the leader.
+
+**Fix:** It exits with 4 and names `drain-gateway --undo`. It still exits with 0 while trading is halted or suspended, where sessions are served.
+
+**Test:** `RunningClusterTest.failsLocalUpWhileEveryGatewayIsDrained`, on real processes.
+
+**Cost:** None.
