@@ -189,6 +189,16 @@ class FaultyMinorityScenarioTest {
         KnownIssue.expectFailure("[pending notices]", () -> runFaults(this::starveLeaderOfCpu));
     }
 
+    @Test
+    void replacesTheSlowSourceOfADownload() {
+        runDownloadOverSlowLinks(8 * SECOND_NS, 600_000, 1);
+    }
+
+    @Test
+    void finishesADownloadAlthoughEverySourceIsSlow() {
+        runDownloadOverSlowLinks(60 * SECOND_NS, 2_000_000, 0, 1);
+    }
+
     private void createSimulation(int matcherCount, int failureTimeoutMs) {
         createSimulation(matcherCount, failureTimeoutMs, 500);
     }
@@ -267,6 +277,26 @@ class FaultyMinorityScenarioTest {
     private void starveLeaderOfCpu() {
         network.setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(MILLISECOND_NS / 2));
         getNode(0).getCpu().setContention(2 * MILLISECOND_NS, 100 * MILLISECOND_NS);
+    }
+
+    /** Caps the links from {@code sourceIndexes} to matcher-2 when it has begun to download a snapshot from matcher-1. */
+    private void runDownloadOverSlowLinks(long timeoutNs, long bitsPerSecond, int... sourceIndexes) {
+        createSimulation(3, 10);
+        MatcherMember matcher = simulation.cluster.matchers.get(2);
+
+        runFaults(() -> {
+            matcher.node.kill();
+            simulation.simulator.runFor(2 * FAULT_INTERVAL_NS);
+            matcher.startIfStopped();
+            simulation.cluster.waitUntil(
+                    "the download begins",
+                    () -> !matcher.node.getDisk().listFiles("incoming").isEmpty());
+            for (int sourceIndex : sourceIndexes) {
+                network.setLinkConditions(
+                        getNode(sourceIndex), matcher.node, LinkConditions.IDEAL.withBitsPerSecond(bitsPerSecond));
+            }
+            simulation.cluster.waitUntil(matcher.id + " serves", matcher::isServing, timeoutNs);
+        });
     }
 
     private void restartHealthyMatcher(int matcherIndex) {

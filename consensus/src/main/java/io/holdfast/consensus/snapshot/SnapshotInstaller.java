@@ -35,6 +35,11 @@ public final class SnapshotInstaller {
             Pattern.compile(StateMachine.STATE_DIRECTORY + "(/(?!\\.\\.?(/|$))[^/\\x00]+)+");
     private static final long REPAIR_INTERVAL_NS = 20_000_000;
 
+    /** A source is slow if it sends fewer bytes while a download waits for it for {@link #SOURCE_TRIAL_NS}. */
+    private static final long SOURCE_TRIAL_BYTES = 16 << 20;
+
+    private static final long SOURCE_TRIAL_NS = 2_000_000_000L;
+
     private enum Phase {
         IDLE,
         AWAITING_OFFER,
@@ -60,7 +65,10 @@ public final class SnapshotInstaller {
     private int attemptCount;
     private boolean hasAskedPreferredSource;
     private long transferId;
-    private boolean hasReceivedChunk;
+    private long receivedBytes;
+    private long sourceWaitNs;
+    private long lastWorkNs;
+    private int slowSourceCount;
     private long lastProgressNs;
     private boolean isRepair;
 
@@ -137,7 +145,8 @@ public final class SnapshotInstaller {
             source = member;
             isRepair = isForRepair;
             transferId = environment.getRandom().nextLong() | 1;
-            hasReceivedChunk = false;
+            receivedBytes = 0;
+            sourceWaitNs = 0;
             lastProgressNs = nowNs;
             outbox.sendSnapshotRequest(source, transferId, minIndex);
         }
@@ -176,7 +185,7 @@ public final class SnapshotInstaller {
     public void onMemberSuspected(int member, long nowNs) {
         if (member == source
                 && phase != Phase.IDLE
-                && !hasReceivedChunk
+                && receivedBytes == 0
                 && nowNs - lastProgressNs > SUSPECTED_SOURCE_TIMEOUT_NS) {
             cancelTransfer("the source is silent, or its disk has stalled");
         }
@@ -218,7 +227,7 @@ public final class SnapshotInstaller {
     public void onChunk(int member, ChunkDecoder chunk, DirectBuffer buffer, int offset, int length, long nowNs) {
         if (download != null && isCurrent(member, chunk.transferId())) {
             lastProgressNs = nowNs;
-            hasReceivedChunk = true;
+            receivedBytes += length;
             download.onChunk(chunk, buffer, offset, length);
         }
     }
@@ -227,7 +236,10 @@ public final class SnapshotInstaller {
         SnapshotDownload current = download;
         if (phase == Phase.PREPARING || (current != null && !current.isWaitingForSource())) {
             lastProgressNs = nowNs;
+        } else if (current != null) {
+            sourceWaitNs += nowNs - lastWorkNs;
         }
+        lastWorkNs = nowNs;
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {
             cancelTransfer("the source does not answer");
         } else if (current != null && phase == Phase.DOWNLOADING) {
@@ -242,6 +254,12 @@ public final class SnapshotInstaller {
             phase = Phase.SYNCING;
             worker.submit(
                     new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
+        } else if (sourceWaitNs > SOURCE_TRIAL_NS
+                && receivedBytes < SOURCE_TRIAL_BYTES
+                && slowSourceCount < memberCount - 1) {
+            // The count lets a download finish if every source is slow.
+            slowSourceCount++;
+            cancelTransfer("the source is slow");
         } else {
             while (current.canRequestChunks() && pacer.isDue(nowNs)) {
                 pacer.onTransferred(current.requestChunks(outbox, source), nowNs);
@@ -265,6 +283,7 @@ public final class SnapshotInstaller {
             when isNeeded(snapshot) -> {
                 download = null;
                 hasAskedPreferredSource = false;
+                slowSourceCount = 0;
                 manager.endDownload();
                 manager.replaceState(snapshot, transferId);
             }
