@@ -16,7 +16,7 @@ delivered.
 acknowledgements, so it would have to repeat every report since the last reset, for every engine. Only a refusal without a Logout avoids that, and then the
 broker does not learn the cause.
 
-It also skips one if it returns to a gateway that restarted or was paused. A first version repeated the reports there too, and on real processes the engine
+It also skips one if it returns to a gateway that was paused, or [restarted after that report](bug-refusal-after-restart-skips-fill.md). A first version repeated the reports there too, and on real processes the engine
 got every fill. It was withdrawn, because the interface promises that no report repeats at the same gateway with an intact disk.
 
 **Test.** `CountedLogoutScenarioTest`, in which `repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded` and the repeats at the primary are expected to fail.

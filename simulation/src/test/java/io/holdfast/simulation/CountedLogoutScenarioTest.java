@@ -51,7 +51,7 @@ class CountedLogoutScenarioTest {
         refuseLogon(isAtBackup);
         refuseLogon(isAtBackup);
 
-        assertFillsRepeatOnlyAtBackup(isAtBackup);
+        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
     }
 
     @ParameterizedTest
@@ -61,6 +61,19 @@ class CountedLogoutScenarioTest {
         refuseLogon(BACKUP);
         venue.endFaults();
         venue.fillOrder(3);
+
+        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void deliversTheFillsFromBeforeARestartAfterARefusal(boolean isAtBackup) {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        venue.primary.kill();
+        venue.endFaults();
+
+        refuseLogon(isAtBackup);
 
         assertFillsRepeatOnlyAtBackup(isAtBackup);
     }
@@ -313,12 +326,19 @@ class CountedLogoutScenarioTest {
         return venue.broker.listMessages("150=F");
     }
 
-    private void assertFillsRepeatOnlyAtBackup(boolean isAtBackup) {
+    private List<String> recoverFillsWithoutRepeatAtPrimary(boolean isAtBackup) {
         List<String> fills = recoverFills(isAtBackup);
+        if (!isAtBackup) {
+            assertThat(fills).isNotEmpty().noneMatch(fill -> fill.contains("|97=Y|"));
+        }
+        return fills;
+    }
+
+    private void assertFillsRepeatOnlyAtBackup(boolean isAtBackup) {
+        List<String> fills = recoverFillsWithoutRepeatAtPrimary(isAtBackup);
         if (isAtBackup) {
             assertEachFillArrives(fills);
         } else {
-            assertThat(fills).isNotEmpty().noneMatch(fill -> fill.contains("|97=Y|"));
             KnownIssue.expectFailure("CumQty of the fills", () -> assertEachFillArrives(fills));
         }
     }

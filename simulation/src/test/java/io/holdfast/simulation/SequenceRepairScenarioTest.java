@@ -352,6 +352,19 @@ class SequenceRepairScenarioTest {
     }
 
     @Test
+    void skipsNoLeaseIfTheBrokerReconnectsDirectlyAfterARefusalAtTheBackup() {
+        SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.createStandby().tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(1000);
+
+        int replySeqNum = getSeqNum(venue.logOn(PRIMARY));
+
+        KnownIssue.expectFailure(
+                "the MsgSeqNum of the reply",
+                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThanOrEqualTo(4));
+    }
+
+    @Test
     void numbersReportsAboveTheLogoutOfTheBackupAfterACrashInAnOutage() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         cutOffPrimary(venue);

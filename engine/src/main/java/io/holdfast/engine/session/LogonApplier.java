@@ -178,14 +178,15 @@ public final class LogonApplier {
         if (rules.continuesExactly(clientId, logon)) {
             if (!table.isLoggedOn(sessionId)) {
                 numbering.finalizeLogon(sessionId);
-                if (isVersion4 && isClosed(sessionId)) {
-                    // No connection has sent these reports, so they can follow the Logout.
+                if (isVersion4) {
+                    numbering.numberPossiblySentReports(sessionId);
+                    // No connection has sent the other reports, so they can follow the Logout.
                     logoutSeqNum -= table.countUnnumberedReports(sessionId);
-                } else {
-                    numbering.numberAllReports(sessionId);
-                    if (isVersion4) {
+                    if (!isClosed(sessionId)) {
                         table.outOfSequenceLogouts.addLogout(sessionId, logon.sendingTimeNs());
                     }
+                } else {
+                    numbering.numberAllReports(sessionId);
                 }
                 rows.setValue(sessionId, NEXT_SEQ_NUM, logoutSeqNum + 1);
                 if (!rows.getFlag(sessionId, IS_RESET_DUE)) {
@@ -239,10 +240,12 @@ public final class LogonApplier {
         if (isReset) {
             numbering.startReset(sessionId);
         } else if (isExact) {
-            numbering.clearLogoutCount(sessionId);
-            if (!(followsLogout && isClosed(sessionId))) {
+            if (followsLogout && (isClosed(sessionId) || table.hasLogoutAboveLease(sessionId))) {
+                numbering.numberPossiblySentReports(sessionId);
+            } else {
                 numbering.numberAllReports(sessionId);
             }
+            numbering.clearLogoutCount(sessionId);
         } else if (skipsLease) {
             numbering.skipLease(sessionId);
         }

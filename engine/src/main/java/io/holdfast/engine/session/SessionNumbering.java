@@ -161,6 +161,9 @@ public final class SessionNumbering {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             withdrawHandoverRequest(clientId, sessionId);
             if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) != CLOSED) {
+                if (table.isLoggedOn(sessionId) && table.version.isAtLeast(ClusterVersion.V4)) {
+                    table.restartReportIndexes.setValue(sessionId, 0, streams.getLastReportIndex(sessionId) + 1);
+                }
                 endConnection(sessionId, ORPHANED);
                 if (!isJournalTrusted) {
                     if (!rows.getFlag(sessionId, IS_UNTRUSTED) && table.version.isAtLeast(ClusterVersion.V4)) {
@@ -386,6 +389,16 @@ public final class SessionNumbering {
         numberReports(sessionId, streams.getLastReportIndex(sessionId));
         if (!isDeliveryUncertain(sessionId)) {
             unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
+        }
+    }
+
+    /** Numbers the reports that the last connection of a trusted session may have sent without a record. */
+    void numberPossiblySentReports(int sessionId) {
+        long connection = rows.getValue(sessionId, CONNECTION);
+        if (connection == ORPHANED && table.restartReportIndexes.getFlag(sessionId, 0)) {
+            numberReports(sessionId, table.restartReportIndexes.getValue(sessionId, 0) - 1);
+        } else if (connection != CLOSED) {
+            numberAllReports(sessionId);
         }
     }
 

@@ -59,6 +59,10 @@ public final class SessionTable {
     final EarlyLogoutCounts earlyLogoutCounts;
     final OutOfSequenceLogouts outOfSequenceLogouts;
     final FailedLogons failedLogons;
+
+    /** By orphaned session: its first report index after its gateway's restart, or 0 if that preceded cluster version 4. */
+    final LongTable restartReportIndexes;
+
     final ActiveVersion version;
 
     /** By client: whether it has committed nothing since its ClientLost. */
@@ -92,6 +96,7 @@ public final class SessionTable {
         this.outagePhases = new OutagePhases(memory);
         this.earlyLogoutCounts = new EarlyLogoutCounts(memory);
         this.failedLogons = new FailedLogons(memory, rows);
+        this.restartReportIndexes = new LongTable(memory, "sessions.restart-report-indexes", 1);
         this.outOfSequenceLogouts = new OutOfSequenceLogouts(memory);
     }
 

@@ -54,7 +54,7 @@ public final class StateLayout {
                 sequence-runs.notices sessions.broker-clocks sessions.handover-requests sessions.logout-counts
                 sessions.early-logout-counts sessions.lost-clients sessions.outage-phases sessions.provisional-logons
                 drop-copies.own-reports matching.statusQueues.refused sessions.order-rates sessions.out-of-sequence-logouts
-                sessions.failed-logons
+                sessions.failed-logons sessions.restart-report-indexes
                 drop-copies.discarded.free-nodes drop-copies.discarded.lists drop-copies.discarded.nodes
                 trail.amendments.free-nodes trail.amendments.lists trail.amendments.nodes
                 trail.fenced-epochs.free-nodes trail.fenced-epochs.lists trail.fenced-epochs.nodes
