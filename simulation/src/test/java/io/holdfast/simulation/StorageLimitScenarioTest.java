@@ -309,6 +309,30 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void acceptsAnEndingReplaceThatNamesAnUnansweredRefusedCancel() {
+        fillOrderPartly();
+        floodUntilRefusalsAreUnstored(_ -> formatReplace(allocateId(), "A0"));
+        List<String> requests = List.of(
+                formatCancel("C", "A0").replace("54=1", "54=2"),
+                formatReplace("END", "C").replace("38=20", "38=4"));
+
+        String answer = venue.exchangeMessages(heavy, 2, requests::get).getLast();
+
+        assertThat(answer).contains("|150=5|", "|39=2|");
+    }
+
+    @Test
+    void acceptsACancelThatNamesARefusedCancelBeyondTheAllowance() {
+        fillOrderPartlyAndFlood();
+        venue.exchangeMessage(heavy, formatCancel("C", "A0").replace("54=1", "54=2"));
+
+        String answer = venue.exchangeMessage(heavy, formatCancel("END", "C"));
+
+        KnownIssue.expectFailure("102=1", () -> assertThat(answer).contains("|150=4|"));
+        assertThat(venue.exchangeMessage(heavy, formatCancel("AGAIN", "A0"))).contains("|150=4|");
+    }
+
+    @Test
     void acceptsAnEndingReplaceThatCrossesItsFill() {
         fillOrderPartlyAndFlood();
 
@@ -576,17 +600,18 @@ class StorageLimitScenarioTest {
 
     /** Reaches 85% of the budget and uses up the allowance with refused cancels and replaces of the live order A0. */
     private void floodUntilRefusalsAreUnstored() {
+        floodUntilRefusalsAreUnstored(index -> index % 2 == 0
+                ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
+                : formatReplace(allocateId(), "A0"));
+    }
+
+    private void floodUntilRefusalsAreUnstored(IntFunction<String> formatRequest) {
         floodUntilRestricted();
         long reportCount = -1;
         for (int round = 0; reportCount < countStoredReports(); round++) {
             assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
             reportCount = countStoredReports();
-            exchangeInTime(
-                    5000,
-                    index -> addRoutingField(
-                            index % 2 == 0
-                                    ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
-                                    : formatReplace(allocateId(), "A0")));
+            exchangeInTime(5000, index -> addRoutingField(formatRequest.apply(index)));
         }
     }
 
@@ -598,10 +623,14 @@ class StorageLimitScenarioTest {
     }
 
     private void fillOrderPartlyAndFlood() {
+        fillOrderPartly();
+        floodUntilRefusalsAreUnstored();
+    }
+
+    private void fillOrderPartly() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
         venue.exchangeMessage(venue.logOn(1), "D|11=SELL|55=SYM0|54=2|38=4|40=2|44=5");
         venue.receiveMessages(heavy, 1);
-        floodUntilRefusalsAreUnstored();
     }
 
     private void assertOtherFirmTrades() {

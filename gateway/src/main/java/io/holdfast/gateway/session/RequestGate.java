@@ -191,27 +191,24 @@ record RequestGate(
         return Math.max(1, replace.getQuantity(Tags.ORDER_QTY));
     }
 
-    /** Returns an upper bound of the quantity of the open order that the replace names, or 0 if there is none. */
-    private long findMaxOrderQuantity(FixMessage replace) {
-        if (replace.getLength(Tags.ORIG_CL_ORD_ID) > 0) {
-            long key = computeKey(replace, Tags.ORIG_CL_ORD_ID);
+    /** Returns an upper bound of the quantity of the open order that the cancel or replace names, or 0 if there is none. */
+    private long findMaxOrderQuantity(FixMessage message) {
+        if (message.getLength(Tags.ORIG_CL_ORD_ID) > 0) {
+            long key = computeKey(message, Tags.ORIG_CL_ORD_ID);
             OrderState order = new OrderState();
             if (orders.getCache().findOrder(key, order) && order.leavesQuantity > 0) {
                 return order.orderQuantity;
             }
             if (unansweredIds.containsKey(key)) {
-                return unansweredIds.getMaxOrderQuantity();
+                return unansweredIds.getMaxOrderQuantity(key);
             }
         }
-        return mayCancelOrder(replace) ? Long.MAX_VALUE : 0;
+        return mayCancelOrder(message) ? Long.MAX_VALUE : 0;
     }
 
     private void addUnansweredId(FixMessage message) {
-        boolean isReplace = message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
         unansweredIds.addKey(
-                computeKey(message, Tags.CL_ORD_ID),
-                message.getLong(Tags.MSG_SEQ_NUM),
-                isReplace ? findMaxOrderQuantity(message) : 0);
+                computeKey(message, Tags.CL_ORD_ID), message.getLong(Tags.MSG_SEQ_NUM), findMaxOrderQuantity(message));
     }
 
     private boolean canAnswerUnstored(RequestType type) {

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /** The keys of one connection's queued cancels and replaces that may lead to an open order. The cache lacks them until their response. */
@@ -12,12 +13,11 @@ final class UnansweredClOrdIds {
     private final LongArrayQueue entries = new LongArrayQueue(NULL_VALUE);
 
     private final Long2LongCounterMap countsByKey = new Long2LongCounterMap(0);
-
-    private long maxOrderQuantity;
+    private final Long2LongHashMap maxQuantitiesByKey = new Long2LongHashMap(-1);
 
     /** {@code orderQuantity} is at least that of the order which {@code key} leaves open. */
     void addKey(long key, long inboundSeqNum, long orderQuantity) {
-        maxOrderQuantity = entries.isEmpty() ? orderQuantity : Math.max(maxOrderQuantity, orderQuantity);
+        maxQuantitiesByKey.put(key, Math.max(maxQuantitiesByKey.get(key), orderQuantity));
         entries.addLong(inboundSeqNum);
         entries.addLong(key);
         countsByKey.incrementAndGet(key);
@@ -26,7 +26,10 @@ final class UnansweredClOrdIds {
     void removeKeysBelow(long inboundSeqNum) {
         while (!entries.isEmpty() && entries.peekLong() < inboundSeqNum) {
             entries.pollLong();
-            countsByKey.decrementAndGet(entries.pollLong());
+            long key = entries.pollLong();
+            if (countsByKey.decrementAndGet(key) == 0) {
+                maxQuantitiesByKey.remove(key);
+            }
         }
     }
 
@@ -34,8 +37,8 @@ final class UnansweredClOrdIds {
         return countsByKey.containsKey(key);
     }
 
-    /** Returns an upper bound of the quantities that were added with the current keys. */
-    long getMaxOrderQuantity() {
-        return maxOrderQuantity;
+    /** Returns the largest quantity that was added with {@code key}, which must be present. */
+    long getMaxOrderQuantity(long key) {
+        return maxQuantitiesByKey.get(key);
     }
 }
