@@ -341,7 +341,8 @@
     <field name="clientId" id="1" type="int32"
            description="The gateway index, or -1 for HeldRequests that the leader proposes, which have no numbers"/>
     <field name="clientEpoch" id="2" type="int32"/>
-    <field name="firstRequestNumber" id="3" type="int64"/>
+    <field name="firstRequestNumber" id="3" type="int64"
+           description="If clientId is -1, the ageNs of the CommitHeldCopies instead, or 0. That changes no state"/>
     <data name="requests" id="4" type="Payload"
            description="Requests, each behind an int32 length"/>
   </sbe:message>
@@ -1042,6 +1043,8 @@
     <field name="committedPosition" id="3" type="int64"/>
     <field name="hasLeader" id="4" type="Flag"
            description="The sender is submitting its held requests itself"/>
+    <field name="ageNs" id="6" type="int64" sinceVersion="4"
+           description="The sender has held these requests for at least this long"/>
     <data name="requests" id="5" type="Payload"
            description="HeldRequests, each behind an int32 length"/>
   </sbe:message>
@@ -1057,6 +1060,8 @@
            description="Its upper half is the index of that gateway"/>
     <field name="previousPassAgeNs" id="3" type="int64" sinceVersion="4"
            description="The time since the start of the last complete pass that included these requests, or negative"/>
+    <field name="ageNs" id="4" type="int64" sinceVersion="4"
+           description="How long the oldest of these requests and of the sender's further copies has been held, by monotonic clocks"/>
     <data name="requests" id="2" type="Payload"/>
   </sbe:message>
 

@@ -95,6 +95,7 @@ final class CopyForwarder {
             encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
                     .forwardId(forwardId)
                     .previousPassAgeNs(deferredCopies.getPreviousPassAgeNs(nowNs))
+                    .ageNs(spool.getAgeNs(nowNs))
                     .putRequests(new UnsafeBuffer(head), head.position(), head.remaining());
             leader.sendToLeader(buffer, encoder.limit());
         }

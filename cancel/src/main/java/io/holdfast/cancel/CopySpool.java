@@ -27,7 +27,8 @@ final class CopySpool {
     private final CopyFile file;
     private final Worker worker;
     private final int gatewayCount;
-    private final List<byte[]> unwrittenBatches = new ArrayList<>();
+    private final CopyAgeIndex ages;
+    private final List<Batch> unwrittenBatches = new ArrayList<>();
     private final ByteBuffer head =
             ByteBuffer.allocate(2 * CopyStore.MAX_BATCH_LENGTH).limit(0);
     private Runnable onStored = () -> {};
@@ -49,8 +50,12 @@ final class CopySpool {
     private int readAttemptCount;
     private long attemptNs;
 
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Batch(byte[] requests, long holdTimeNs) {}
+
     /** The file holds {@code endOffset} bytes from an earlier process. */
-    CopySpool(CopyFile file, long endOffset, Worker worker, int gatewayCount) {
+    CopySpool(CopyFile file, long endOffset, Worker worker, int gatewayCount, long nowNs) {
+        ages = new CopyAgeIndex(endOffset, nowNs);
         this.file = file;
         this.endOffset = endOffset;
         this.worker = worker;
@@ -72,9 +77,9 @@ final class CopySpool {
     }
 
     /** Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. */
-    void addBatch(byte[] batch, Runnable onStored) {
+    void addBatch(byte[] batch, long holdTimeNs, Runnable onStored) {
         if (unwrittenBytes < MAX_UNWRITTEN_BYTES) {
-            unwrittenBatches.add(batch);
+            unwrittenBatches.add(new Batch(batch, holdTimeNs));
             unwrittenBytes += batch.length;
             this.onStored = onStored;
         }
@@ -84,6 +89,11 @@ final class CopySpool {
     @Nullable
     ByteBuffer findHead() {
         return isReading || !head.hasRemaining() ? null : head;
+    }
+
+    /** Returns the age of the oldest stored request from the head on. */
+    long getAgeNs(long nowNs) {
+        return ages.getAgeNs(headOffset, nowNs);
     }
 
     /** Keeps the file, so that {@link #tryRewind} can return to the current head. */
@@ -158,22 +168,26 @@ final class CopySpool {
                     deletedBytes += endOffset;
                     readOffset = 0;
                     endOffset = 0;
+                    ages.clearRanges();
                 });
     }
 
     private void writeBatches() {
-        List<byte[]> batches = List.copyOf(unwrittenBatches);
+        List<byte[]> batches = unwrittenBatches.stream().map(Batch::requests).toList();
+        long holdTimeNs =
+                unwrittenBatches.stream().mapToLong(Batch::holdTimeNs).min().orElseThrow();
         Runnable callback = onStored;
         runTask(() -> file.writeBatches(endOffset, batches, gatewayCount), nextOffset -> {
             endOffset = nextOffset;
+            ages.addRange(endOffset, holdTimeNs);
             removeUnwritten(batches.size());
             callback.run();
         });
     }
 
     private void removeUnwritten(int batchCount) {
-        List<byte[]> removed = unwrittenBatches.subList(0, batchCount);
-        removed.forEach(batch -> unwrittenBytes -= batch.length);
+        List<Batch> removed = unwrittenBatches.subList(0, batchCount);
+        removed.forEach(batch -> unwrittenBytes -= batch.requests().length);
         removed.clear();
     }
 

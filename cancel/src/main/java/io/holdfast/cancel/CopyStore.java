@@ -65,17 +65,19 @@ public final class CopyStore {
                     "requests has " + copies.requestsLength() + " bytes, expected at most " + MAX_BATCH_LENGTH);
         }
         CopyForwarder forwarder = activateForwarder(link.getPeer().index(), _ -> 0);
-        forwarder.onProgress(copies, environment.getClock().getNanoTime());
+        long nowNs = environment.getClock().getNanoTime();
+        forwarder.onProgress(copies, nowNs);
         byte[] batch = new byte[copies.requestsLength()];
         if (copies.getRequests(batch, 0, batch.length) > 0) {
             long endPosition = copies.endPosition();
-            forwarder.spool.addBatch(batch, () -> sendStored(link, endPosition));
+            forwarder.spool.addBatch(batch, nowNs - Math.max(0, copies.ageNs()), () -> sendStored(link, endPosition));
         }
     }
 
     /** Stores requests of this node's own journal. Of batches that are written together, only the last has {@code onStored} run. */
     public void addBatch(int gatewayIndex, byte[] batch, Runnable onStored) {
-        activateForwarder(gatewayIndex, _ -> 0).spool.addBatch(batch, onStored);
+        long holdTimeNs = environment.getClock().getNanoTime() - CopyAgeIndex.MAX_AGE_NS;
+        activateForwarder(gatewayIndex, _ -> 0).spool.addBatch(batch, holdTimeNs, onStored);
     }
 
     /** Handles a HeldCopiesCommitted. */
@@ -141,8 +143,9 @@ public final class CopyStore {
     private CopyForwarder activateForwarder(int gatewayIndex, ToLongFunction<CopyFile> getInitialSize) {
         CopyForwarder forwarder = forwardersByGateway.computeIfAbsent(gatewayIndex, (int index) -> {
             CopyFile file = new CopyFile(environment.getDisk(), index);
-            CopySpool spool = new CopySpool(file, getInitialSize.applyAsLong(file), worker, gatewayCount);
-            return new CopyForwarder(spool, index, environment.getClock().getNanoTime());
+            long nowNs = environment.getClock().getNanoTime();
+            CopySpool spool = new CopySpool(file, getInitialSize.applyAsLong(file), worker, gatewayCount, nowNs);
+            return new CopyForwarder(spool, index, nowNs);
         });
         if (!activeForwarders.contains(forwarder)) {
             activeForwarders.add(forwarder);

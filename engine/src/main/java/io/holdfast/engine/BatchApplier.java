@@ -175,7 +175,7 @@ final class BatchApplier {
                 applyMark(
                         clientId,
                         mark.wrapAndApplyHeader(buffer, offset, header).mark());
-            case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset, /* isCopy= */ false);
+            case HeldRequestDecoder.TEMPLATE_ID -> applyHeldRequest(timestampNs, buffer, offset);
             case FailoverDelayDecoder.TEMPLATE_ID -> {
                 if (state.version.isAtLeast(ClusterVersion.V3)) {
                     state.failoverDelays.addDelay(buffer, offset);
@@ -228,13 +228,14 @@ final class BatchApplier {
 
     private void applyForwardedCopy(long timestampNs, DirectBuffer buffer, int offset, int length) {
         if (MessageValidator.getValidTemplateId(buffer, offset, length) == HeldRequestDecoder.TEMPLATE_ID) {
-            applyHeldRequest(timestampNs, buffer, offset, /* isCopy= */ true);
+            listener.onCopyApplied(/* ageNs= */ batch.firstRequestNumber());
+            applyHeldRequest(timestampNs, buffer, offset);
         } else {
             state.venue.recordMalformedMessage();
         }
     }
 
-    private void applyHeldRequest(long timestampNs, DirectBuffer buffer, int offset, boolean isCopy) {
+    private void applyHeldRequest(long timestampNs, DirectBuffer buffer, int offset) {
         int requestOffset =
                 held.wrapAndApplyHeader(buffer, offset, header).limit() + HeldRequestDecoder.requestHeaderLength();
         if (!state.version.isAtLeast(ClusterVersion.V2)
@@ -251,9 +252,6 @@ final class BatchApplier {
         boolean precedesClose = state.heldRequests.doesLoadedRequestPrecedeClose();
         long maxOrderId = state.heldRequests.admitLoadedRequest();
         long receiveTimeNs = Receipt.getTimeNs(Math.max(Receipt.NONE, request.receipt()));
-        if (isCopy) {
-            listener.onCopyApplied(receiveTimeNs);
-        }
         boolean isReceivedToday =
                 state.version.isAtLeast(ClusterVersion.V4) && receiveTimeNs >= state.dayCloser.getDayStartNs();
         boolean wasDuplicate = held.isClOrdIdInUseRaw() == Flag.TRUE.value() && !isReceivedToday;

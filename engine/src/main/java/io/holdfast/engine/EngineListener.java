@@ -27,8 +27,8 @@ public interface EngineListener extends SessionListener {
     /** Called after the batch's reports, also if none of its requests was new. */
     default void onBatchApplied(int clientId) {}
 
-    /** A held request that another node than its gateway has forwarded. {@code receiveTimeNs} is by that gateway's clock. */
-    default void onCopyApplied(long receiveTimeNs) {}
+    /** A held request that another node than its gateway has forwarded. {@code ageNs} is that of its CommitHeldCopies. */
+    default void onCopyApplied(long ageNs) {}
 
     default void onSessionDefined(int sessionId, long version) {}
 

@@ -390,8 +390,8 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onCopyApplied(long receiveTimeNs) {
-            lossGate.onCopyApplied(receiveTimeNs);
+        public void onCopyApplied(long ageNs) {
+            lossGate.onCopyApplied(ageNs);
         }
 
         @Override

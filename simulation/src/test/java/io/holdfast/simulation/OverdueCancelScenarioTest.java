@@ -5,10 +5,12 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Order X must be cancelled during an outage, and sells arrive at the other gateway every 10 ms across its end. */
@@ -112,14 +114,9 @@ class OverdueCancelScenarioTest {
     @ValueSource(booleans = {false, true})
     void appliesCopiesOfMoreThanASecondFirst(boolean doesLeaderFail) {
         startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ true);
-        sendFutileCancels(20_000);
-        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
-        venue.runForMs(4000);
-        venue.waitForMessage("11=C");
-        venue.primary.kill();
-        venue.cluster.gateways.getFirst().isInService = false;
-        repairAction = () ->
-                venue.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(8 * MILLISECOND_NS));
+        holdCancelBehindBacklog();
+        stopPrimary();
+        repairAction = this::delayAllLinks;
         stepAction = index -> {
             if (doesLeaderFail && index == 200) {
                 venue.cluster.findLeader().orElseThrow().node.kill();
@@ -176,8 +173,7 @@ class OverdueCancelScenarioTest {
             venue.cluster.matchers.forEach(matcher -> matcher.node.shiftWallClock(60 * SECOND_NS));
         }
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
-        repairAction = () -> venue.cluster.matchers.forEach(
-                matcher -> venue.simulator.getNetwork().partition(matcher.node, venue.primary));
+        repairAction = this::partitionPrimaryFromMatchers;
         stepAction = _ -> sendFutileCancels(1);
 
         assertNoSellTrades();
@@ -193,6 +189,85 @@ class OverdueCancelScenarioTest {
                 venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
             }
         };
+    }
+
+    @Test
+    void resumesTradingAlthoughTheClockOffsetOfLaterCancelsVaries() {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ true);
+        venue.primary.shiftWallClock(-60 * SECOND_NS);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        repairAction = this::partitionPrimaryFromMatchers;
+        stepAction = index -> {
+            venue.primary.shiftWallClock(index % 50 == 0 ? 500 * MILLISECOND_NS : 0);
+            sendFutileCancels(1);
+        };
+
+        assertNoSellTrades();
+
+        assertThat(venue.getSeller().listMessages("35=j").size()).isLessThan(MAX_REFUSED_SELL_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 0, true", "0, -60, true", "60, 0, false"})
+    void appliesCopiesOfMoreThanASecondFirstDespiteAWrongClock(
+            int gatewayOffsetS, int matcherOffsetS, boolean areMatchersPaused) {
+        startOutage(SessionVenue.Policy.NONE, areMatchersPaused);
+        venue.primary.shiftWallClock(gatewayOffsetS * SECOND_NS);
+        venue.cluster.matchers.forEach(matcher -> matcher.node.shiftWallClock(matcherOffsetS * SECOND_NS));
+        holdCancelBehindBacklog();
+        stopPrimary();
+        repairAction = this::delayAllLinks;
+
+        assertNoSellTrades();
+    }
+
+    @Test
+    void appliesTheCopiesOfARestartedHolderFirst() {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
+        SimulatedNode holder = venue.cluster.matchers.getFirst().node;
+        holder.start();
+        venue.simulator.getNetwork().partition(venue.primary, venue.backup);
+        venue.runForMs(2000);
+        holdCancelBehindBacklog();
+        stopPrimary();
+        holder.kill();
+        repairAction = this::delayAllLinks;
+
+        assertNoSellTrades();
+    }
+
+    @Test
+    void appliesCopiesFirstThatACutOffGatewaySendsOnlyAfterTheOutage() {
+        startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ true);
+        partitionPrimaryFromMatchers();
+        venue.simulator.getNetwork().partition(venue.primary, venue.backup);
+        holdCancelBehindBacklog();
+        repairAction = () -> {
+            delayAllLinks();
+            partitionPrimaryFromMatchers();
+        };
+
+        assertNoSellTrades();
+    }
+
+    private void holdCancelBehindBacklog() {
+        sendFutileCancels(20_000);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(4000);
+        venue.waitForMessage("11=C");
+    }
+
+    private void stopPrimary() {
+        venue.primary.kill();
+        venue.cluster.gateways.getFirst().isInService = false;
+    }
+
+    private void delayAllLinks() {
+        venue.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL.withDelayNs(8 * MILLISECOND_NS));
+    }
+
+    private void partitionPrimaryFromMatchers() {
+        venue.cluster.matchers.forEach(matcher -> venue.simulator.getNetwork().partition(matcher.node, venue.primary));
     }
 
     private void startOutageWithSlowBacklog() {

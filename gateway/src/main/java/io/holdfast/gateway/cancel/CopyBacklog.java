@@ -2,6 +2,7 @@ package io.holdfast.gateway.cancel;
 
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.cancel.CopyAgeIndex;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.journal.RecordStream;
@@ -20,6 +21,7 @@ final class CopyBacklog {
     private static final int MAX_ENTRIES_PER_STEP = 1024;
 
     private final RecordStream records;
+    private final CopyAgeIndex ages;
     private final ByteQueue batch = new ByteQueue(1024);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final HeldRequestDecoder held = new HeldRequestDecoder();
@@ -34,10 +36,11 @@ final class CopyBacklog {
     private long endPosition;
 
     /** Starts with all that an earlier process has left. */
-    CopyBacklog(RecordStream records) {
+    CopyBacklog(RecordStream records, long nowNs) {
         this.records = records;
         position = records.getCommittedPosition();
         endPosition = position + records.getUncommittedBytes();
+        ages = new CopyAgeIndex(endPosition, nowNs);
     }
 
     static boolean isBatchId(long storedPosition) {
@@ -45,11 +48,13 @@ final class CopyBacklog {
     }
 
     /** The range must follow the earlier ones. */
-    void addRange(long rangeStartPosition, long rangeEndPosition) {
+    void addRange(long rangeStartPosition, long rangeEndPosition, long holdTimeNs) {
         if (position >= endPosition) {
             startPosition = rangeStartPosition;
+            ages.clearRanges();
         }
         endPosition = rangeEndPosition;
+        ages.addRange(endPosition, holdTimeNs);
     }
 
     boolean isEmpty() {
@@ -58,6 +63,10 @@ final class CopyBacklog {
 
     long getBatchId() {
         return batchId;
+    }
+
+    long getBatchAgeNs(long nowNs) {
+        return ages.getAgeNs(position - 1, nowNs);
     }
 
     /** Returns the same requests until {@link #onStored} confirms them. It is empty if none has been read. */

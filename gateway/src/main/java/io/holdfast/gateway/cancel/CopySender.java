@@ -99,7 +99,7 @@ public final class CopySender {
     public CopySender(RecordStream records, HeldReserve reserve, long incarnation, long nowNs) {
         this.records = records;
         this.reserve = reserve;
-        backlog = new CopyBacklog(records);
+        backlog = new CopyBacklog(records, nowNs);
         this.incarnation = incarnation;
         sentNs = nowNs;
     }
@@ -137,7 +137,7 @@ public final class CopySender {
         while (!unconfirmedBatches.isEmpty() && confirmBatch(unconfirmedBatches.element(), nowNs)) {
             Batch batch = unconfirmedBatches.remove();
             if (holders.stream().noneMatch(holder -> holder.hasStored(batch))) {
-                backlog.addRange(batch.startPosition(), batch.endPosition());
+                backlog.addRange(batch.startPosition(), batch.endPosition(), batch.sentNs());
             }
             updateReleaseLimit();
         }
@@ -184,7 +184,7 @@ public final class CopySender {
     private void sendCopies(long nowNs) {
         sentNs = nowNs;
         announcedPosition = records.getCommittedPosition();
-        encodeCopies(unsent, endPosition);
+        encodeCopies(unsent, endPosition, /* ageNs= */ 0);
         boolean needsFallback = needsFallback();
         for (Holder holder : holders) {
             boolean isSent = (needsFallback || !holder.isFallback) && holder.link.offer(message, 0, copies.limit());
@@ -223,7 +223,7 @@ public final class CopySender {
             boolean isDue = holder.backlogBatchId != backlog.getBatchId()
                     || (holder.hasAnsweredSinceBacklog && nowNs - holder.backlogSentNs >= STORE_TIMEOUT_NS);
             if (isDue && holder.isResponsive() && (needsFallback || !holder.isFallback)) {
-                encodeCopies(requests, backlog.getBatchId());
+                encodeCopies(requests, backlog.getBatchId(), backlog.getBatchAgeNs(nowNs));
                 if (holder.link.offer(message, 0, copies.limit())) {
                     holder.backlogBatchId = backlog.getBatchId();
                     holder.backlogSentNs = nowNs;
@@ -239,12 +239,13 @@ public final class CopySender {
         return holders.stream().noneMatch(holder -> !holder.isFallback && holder.isResponsive());
     }
 
-    private void encodeCopies(ByteQueue requests, long batchEndPosition) {
+    private void encodeCopies(ByteQueue requests, long batchEndPosition, long ageNs) {
         copies.wrapAndApplyHeader(message, 0, header)
                 .incarnation(incarnation)
                 .endPosition(batchEndPosition)
                 .committedPosition(announcedPosition)
                 .hasLeader(Messages.toFlag(hasLeader))
+                .ageNs(ageNs)
                 .putRequests(requests.getBuffer(), requests.getHeadOffset(), requests.getSize());
     }
 

@@ -62,6 +62,7 @@ final class CopyCommitter {
     private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
     private final LostPredecessorDetector lossDetector = new LostPredecessorDetector();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+    private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
 
     // By session.
     private final Long2LongHashMap proposalTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
@@ -115,9 +116,7 @@ final class CopyCommitter {
         this.proposer = proposer;
         this.liveness = liveness;
         this.mayCauseReports = mayCauseReports;
-        new RequestBatchEncoder()
-                .wrapAndApplyHeader(batch, 0, new MessageHeaderEncoder())
-                .clientId(SessionListener.NO_CLIENT);
+        batchEncoder.wrapAndApplyHeader(batch, 0, new MessageHeaderEncoder()).clientId(SessionListener.NO_CLIENT);
     }
 
     /** Takes as many of the requests as fit in the next entry. {@code receiver} gets the HeldCopiesCommitted. */
@@ -128,6 +127,8 @@ final class CopyCommitter {
         if (!canPropose) {
             new Reply(forward.forwardId(), 0, receiver).sendReply();
         } else if (areHeldRequests(requests)) {
+            // Copies have no request numbers, so this field tells every replica their age.
+            batchEncoder.firstRequestNumber(Math.max(0, forward.ageNs()));
             proposeRequests(forward.forwardId(), forward.previousPassAgeNs(), requests, receiver);
         } else {
             LOG.error("dropping {} bytes of copies that are no valid HeldRequests", requests.capacity());

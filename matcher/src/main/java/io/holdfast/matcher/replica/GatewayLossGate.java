@@ -37,7 +37,7 @@ public final class GatewayLossGate {
         this.replica = replica;
         this.liveness = liveness;
         overdueCancels = new OverdueCancelTracker(
-                liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId), clock);
+                liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId));
         timeoutNs = timeout.toNanos();
         checkNs = nowNs - CHECK_INTERVAL_NS;
         entryNs = nowNs - MIN_OUTAGE_NS;
@@ -52,9 +52,9 @@ public final class GatewayLossGate {
         overdueCancels.onGatewayProgress(clientId);
     }
 
-    public void onCopyApplied(long receiveTimeNs) {
+    public void onCopyApplied(long ageNs) {
         if (replica.isServing()) {
-            overdueCancels.onCopyApplied(receiveTimeNs);
+            overdueCancels.onCopyApplied(ageNs);
         }
     }
 

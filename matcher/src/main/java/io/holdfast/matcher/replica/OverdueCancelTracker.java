@@ -1,6 +1,5 @@
 package io.holdfast.matcher.replica;
 
-import io.holdfast.platform.Clock;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,17 +21,8 @@ final class OverdueCancelTracker {
     /** Bounds the wait for proposed copies, which may be those of a cut-off gateway's later cancels. */
     private static final long COPY_COMMIT_TIMEOUT_NS = 1_000_000_000L;
 
-    /**
-     * Copies whose age varies by at most this much for {@link #STEADY_AGE_TIMEOUT_NS} are applied at the rate at which they
-     * were received, so they are no shrinking backlog. A wrong clock makes a cut-off gateway's later cancels look overdue.
-     */
-    private static final long MAX_AGE_CHANGE_NS = 200_000_000L;
-
-    private static final long STEADY_AGE_TIMEOUT_NS = 1_000_000_000L;
-
     private final GatewayLiveness liveness;
     private final IntToLongFunction getLastRequestNumber;
-    private final Clock clock;
 
     /** By gateway: the number of its last applied request at the previous poll. */
     private final Long2LongHashMap requestNumbers = new Long2LongHashMap(Long.MIN_VALUE);
@@ -53,18 +43,9 @@ final class OverdueCancelTracker {
     private long gatewayAwaitedNs;
     private long overdueCopyNs = Long.MIN_VALUE;
 
-    /** A copy is overdue if its request was received before this time. */
-    private long cutoffEpochNs;
-
-    /** A copy's age, plus the unknown offset between its gateway's clock and the monotonic one. */
-    private long steadyAgeNs;
-
-    private long steadyAgeStartNs;
-
-    OverdueCancelTracker(GatewayLiveness liveness, IntToLongFunction getLastRequestNumber, Clock clock) {
+    OverdueCancelTracker(GatewayLiveness liveness, IntToLongFunction getLastRequestNumber) {
         this.getLastRequestNumber = getLastRequestNumber;
         this.liveness = liveness;
-        this.clock = clock;
     }
 
     /** {@code firstEntryIndex} is that of an entry that was not committed before the outage. */
@@ -72,8 +53,7 @@ final class OverdueCancelTracker {
         this.firstEntryIndex = firstEntryIndex;
         isWaiting = true;
         startNs = nowNs;
-        steadyAgeStartNs = nowNs;
-        advanceCutoff(nowNs);
+        gatewayAwaitedNs = nowNs;
     }
 
     void onGatewayProgress(int clientId) {
@@ -82,16 +62,9 @@ final class OverdueCancelTracker {
         }
     }
 
-    void onCopyApplied(long receiveTimeNs) {
-        if (receiveTimeNs >= cutoffEpochNs) {
-            return;
-        }
-        long ageNs = pollNs - receiveTimeNs;
-        if (Math.abs(ageNs - steadyAgeNs) > MAX_AGE_CHANGE_NS) {
-            steadyAgeNs = ageNs;
-            steadyAgeStartNs = pollNs;
-        }
-        if (pollNs - steadyAgeStartNs < STEADY_AGE_TIMEOUT_NS) {
+    /** A copy is overdue if its request was already held when the wait for the gateways ended. */
+    void onCopyApplied(long ageNs) {
+        if (ageNs >= pollNs - gatewayAwaitedNs) {
             overdueCopyNs = pollNs;
         }
     }
@@ -106,7 +79,7 @@ final class OverdueCancelTracker {
                 .filter(clientId -> !liveness.isRetired(clientId) && pollGateway(clientId, nowNs))
                 .count();
         if (awaitedCount > 0) {
-            advanceCutoff(nowNs);
+            gatewayAwaitedNs = nowNs;
         }
         boolean awaitsNextCopy = overdueCopyNs > nowNs - SILENCE_TIMEOUT_NS;
         if (awaitsNextCopy && !hasLeader) {
@@ -117,11 +90,6 @@ final class OverdueCancelTracker {
                 || (isCommittingCopies && nowNs - Math.max(gatewayAwaitedNs, overdueCopyNs) < COPY_COMMIT_TIMEOUT_NS);
         isWaiting = hasOverdueCancels || !hasLeader;
         return hasOverdueCancels;
-    }
-
-    private void advanceCutoff(long nowNs) {
-        gatewayAwaitedNs = nowNs;
-        cutoffEpochNs = clock.getEpochNanos();
     }
 
     private boolean pollGateway(int clientId, long nowNs) {

@@ -2,7 +2,6 @@ package io.holdfast.matcher.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.platform.Clock;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.GatewayStatusEncoder;
@@ -13,13 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class OverdueCancelTrackerTest implements Clock {
+class OverdueCancelTrackerTest {
     private static final long STEP_NS = 10_000_000L;
     private static final long FIRST_ENTRY_INDEX = 8;
 
     private final GatewayLiveness liveness = new GatewayLiveness(1, 0);
     private long lastRequestNumber;
-    private final OverdueCancelTracker tracker = new OverdueCancelTracker(liveness, _ -> lastRequestNumber, this);
+    private final OverdueCancelTracker tracker = new OverdueCancelTracker(liveness, _ -> lastRequestNumber);
     private long nowNs;
 
     @Test
@@ -53,14 +52,17 @@ class OverdueCancelTrackerTest implements Clock {
         assertThat(pollAfterStep()).isEqualTo(areRequestsApplied);
     }
 
-    @Override
-    public long getNanoTime() {
-        return nowNs;
-    }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitsCopiesOfAConstantAgeOnlyIfTheyWereHeldInTheOutage(boolean wereHeldInOutage) {
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
 
-    @Override
-    public long getEpochNanos() {
-        return nowNs;
+        while (nowNs < 500 * STEP_NS) {
+            pollAfterStep();
+            tracker.onCopyApplied((wereHeldInOutage ? 600 : 100) * STEP_NS);
+        }
+
+        assertThat(pollAfterStep()).isEqualTo(wereHeldInOutage);
     }
 
     private boolean pollAfterStep() {
