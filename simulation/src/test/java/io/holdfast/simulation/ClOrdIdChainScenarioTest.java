@@ -111,6 +111,46 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         KnownIssue.expectFailure("41=OTHER", () -> assertLastMessage("11=C", "150=4|37=1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsNoOrderThroughARefusedClOrdIdThatAResendHasReused(boolean isAfterReset) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("K", "X");
+        endOutage();
+        logOn(false, isAfterReset);
+        int reuseSeqNum = broker.getNextSeqNum();
+        broker.setNextSeqNum(reuseSeqNum + 1);
+        logOn(true, false);
+
+        broker.resendMessage(reuseSeqNum, "G", "11=K|41=UNKNOWN" + TERMS);
+        broker.resendMessage(reuseSeqNum + 1, "4", "123=Y|36=" + broker.getNextSeqNum());
+
+        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE");
+        startOutage();
+        assertNotices("37=NONE", "K");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void keepsARefusedClOrdIdWithItsOrderAfterAResendThatIsNotLater(int resentSeqNum) {
+        startVenue(ClusterVersion.LATEST);
+        startOutage();
+        refuseReplace("K", "UNKNOWN");
+        refuseReplace("K", "X");
+        moveToBackup(false);
+
+        for (int seqNum = 4; seqNum < broker.getNextSeqNum(); seqNum++) {
+            if (seqNum == resentSeqNum) {
+                broker.resendMessage(seqNum, "G", "11=K|41=UNKNOWN" + TERMS);
+            } else {
+                broker.resendMessage(seqNum, "4", "123=Y|36=" + (seqNum + 1));
+            }
+        }
+
+        assertResponse("F", "11=C|41=K" + BUY, "150=4|37=1");
+    }
+
     @Test
     void leavesARefusedClOrdIdFreeForReuse() {
         startVenue(ClusterVersion.LATEST);

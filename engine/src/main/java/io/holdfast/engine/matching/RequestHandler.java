@@ -288,9 +288,8 @@ class RequestHandler {
 
     /** A ClOrdID without an order would not hide the refusal. A resent or overtaken request may not be the later one. */
     private void removeEarlierRefusal(Request request) {
-        boolean isInOrder = !request.isPossDup && request.maxOrderId == Long.MAX_VALUE;
-        int refusal = isInOrder && state.isVersion4Active() ? findRefusal(request) : 0;
-        if (refusal != 0) {
+        int refusal = request.maxOrderId == Long.MAX_VALUE && state.isVersion4Active() ? findRefusal(request) : 0;
+        if (refusal != 0 && (!request.isPossDup || isSentBefore(request, refusal))) {
             clOrdIds.removeFromIndex(refusal);
         }
     }
@@ -375,6 +374,12 @@ class RequestHandler {
     private boolean isSentAfter(Request request, int clOrdId) {
         int order = clOrdIds.getOrder(clOrdId);
         return order != 0 && state.positions.isSentAfter(request, clOrdId, order);
+    }
+
+    private boolean isSentBefore(Request request, int clOrdId) {
+        return clOrdIds.getOrder(clOrdId) != 0
+                && !isSentAfter(request, clOrdId)
+                && !state.positions.isOfRequest(request, clOrdId);
     }
 
     private void cancelOrder(Request request, int order) {

@@ -95,9 +95,9 @@ final class RequestPositions {
         long requestPosition = computePosition(request);
         long epoch = position >>> EPOCH_SHIFT;
         long requestEpoch = requestPosition >>> EPOCH_SHIFT;
-        boolean isOneNumbering = Math.min(epoch, requestEpoch) > sessions.getValue(request.sessionId, RESET_EPOCH);
         // A resend keeps the MsgSeqNum of its original, but not the epoch.
-        boolean isOrderedBySeqNum = isOneNumbering && ((position | requestPosition) & RESENT_BIT) != 0;
+        boolean isOrderedBySeqNum =
+                isOneNumbering(request, position) && ((position | requestPosition) & RESENT_BIT) != 0;
         long excessSeqNum = excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0);
         if ((isOrderedBySeqNum || epoch == requestEpoch) && excessSeqNum != getExcessSeqNum(request)) {
             return excessSeqNum > getExcessSeqNum(request);
@@ -105,6 +105,18 @@ final class RequestPositions {
         return isOrderedBySeqNum
                 ? getSeqNum(position) > getSeqNum(requestPosition)
                 : Long.compareUnsigned(position, requestPosition) > 0;
+    }
+
+    /** Tells whether {@code clOrdId} is that of another arrival of {@code request}. */
+    boolean isOfRequest(Request request, int clOrdId) {
+        long position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
+        return isOneNumbering(request, position)
+                && getSeqNum(position) + excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0) == request.sentSeqNum;
+    }
+
+    private boolean isOneNumbering(Request request, long position) {
+        return Math.min(position >>> EPOCH_SHIFT, computePosition(request) >>> EPOCH_SHIFT)
+                > sessions.getValue(request.sessionId, RESET_EPOCH);
     }
 
     private long getExcessSeqNum(Request request) {
