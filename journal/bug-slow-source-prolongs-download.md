@@ -12,6 +12,6 @@ chose a follower whose output was limited to 300 kB/s for a snapshot of 119 MB, 
 
 **What remains.** A source that slows down after its first 16 MiB is kept. Stopping it makes the matcher ask the next.
 
-**Test.** `replacesTheSlowSourceOfADownload` and `finishesADownloadAlthoughEverySourceIsSlow` of `FaultyMinorityScenarioTest`.
+**Test.** `replacesTheSlowSourceOfADownload` and `finishesADownloadAlthoughEverySourceIsSlow` of `FaultyMinorityScenarioTest`. In the first, the matcher serves after 3 s, and without the fix after 12 s.
 
 **Cost.** If no source reaches 8 MiB/s, a download takes 2 s longer for each other member.

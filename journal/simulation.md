@@ -328,3 +328,13 @@ their fixes; the others are read from the traces.
 | 3030001477 | Checker, fixed | With its disk hung and no majority, a gateway sent a [duplicate in place of a Heartbeat](bug-031-slow-disks-stop-heartbeats.md), and then lost its journal. The checker took any reject with 43=Y for committed, and so forbade the gap fill that the interface allows for one "that was never committed". An unrequested duplicate of the previous message no longer counts (`HeldRequestCheckTest`). |
 | 3030001282 | Checker, fixed | The restarted matcher applied the copies of held cancels 0.2 s before their gateway had a leader again, so its lease of 256 stayed used and ran out. `LeaseUsage` took those outcomes as proof that the gateway's earlier records were committed. The outcome of a request with a notice no longer counts (`LeaseUsageTest`). The seed passes on c8186298 with only that change. |
 | 3030003303, 3030006298 | Product, fixed | The late responses to the audit's status requests [exhausted a lease of 256](bug-late-responses-exhaust-lease.md) with a healthy majority. They were late from overload. |
+
+## The failing seeds of 73a93f98
+
+Of 8,000 seeds from 4,040,000,000, four failed.
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](bug-slow-source-prolongs-download.md). |
+| 4040002683 | Not settled | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. Their gateway's link had been capped at 100 kbit/s, and it had not committed the rejects. The checker allows that only if it knows the gateway as unreachable. Why the link was still unusable 3 s after the cap was not traced. |
+| 4040001948 | Not traced | A request got 380=4 beside a healthy majority, with `min_failure_timeout_ms = 50`. |

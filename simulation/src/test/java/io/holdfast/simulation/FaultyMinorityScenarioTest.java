@@ -191,7 +191,7 @@ class FaultyMinorityScenarioTest {
 
     @Test
     void replacesTheSlowSourceOfADownload() {
-        runDownloadOverSlowLinks(8 * SECOND_NS, 600_000, 1);
+        runDownloadOverSlowLinks(7 * SECOND_NS, 200_000, 1);
     }
 
     @Test
