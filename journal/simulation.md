@@ -337,4 +337,4 @@ Of 8,000 seeds from 4,040,000,000, four failed.
 | --- | --- | --- |
 | 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](bug-slow-source-prolongs-download.md). |
 | 4040002683 | Not settled | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. Their gateway's link had been capped at 100 kbit/s, and it had not committed the rejects. The checker allows that only if it knows the gateway as unreachable. Why the link was still unusable 3 s after the cap was not traced. |
-| 4040001948 | Not traced | A request got 380=4 beside a healthy majority, with `min_failure_timeout_ms = 50`. |
+| 4040001948 | Not settled | A status request got 380=4 after 1.3 s beside a healthy majority. Its session had 3,600 events in that time, so this is probably the known limit under overload. |

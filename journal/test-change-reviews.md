@@ -173,3 +173,5 @@ The model that changed the storage budget accepted the set-up of `AuditAfterTake
 | change | verdict of a model that did not write it |
 | --- | --- |
 | `StorageBudgetTest` bounds its status flood by a count in place of 60 s (73a93f98) | Accepted from the diff. The batches and every assertion on a response are the same, and each response keeps its timeout. Only the bound on the flood's total time is gone, which measured the machine. A venue that never restricts the firm still fails. |
+| Two expected failures of `CountedLogoutScenarioTest` became checks (f3bfdf94) | Accepted: their assertions are unchanged. |
+| Two expected failures of the wait for cancels became checks, and a later cancel is the new expected failure (1e3efc6b) | Accepted from the diff. The scenario that now passes keeps its workload and assertion, and the tracker's test asserts more. |
