@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Commits one ClientLost for each period in which a registered gateway is silent beyond the timeout. */
+/** Commits one ClientLost for each period in which a registered gateway is silent, or receives nothing, beyond the timeout. */
 final class GatewayLossDetector implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLossDetector.class);
 
@@ -39,7 +39,8 @@ final class GatewayLossDetector implements LeaderTask {
     @Override
     public void pollTask(long nowNs) {
         for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
-            if (Math.max(liveness.getSilenceNs(clientId), liveness.getReportedSilenceNs(clientId)) < timeoutNs) {
+            long silenceNs = Math.max(liveness.getSilenceNs(clientId), liveness.getReportedSilenceNs(clientId));
+            if (Math.max(silenceNs, liveness.getInputLossNs(clientId)) < timeoutNs) {
                 reportedIds.clear(clientId);
             } else if (!reportedIds.get(clientId)) {
                 reportedIds.set(clientId, reportLoss(clientId));

@@ -39,6 +39,9 @@ public final class GatewayLiveness {
     /** By gateway: the running time of its last applied batch. */
     private final Long2LongHashMap batchTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
 
+    /** By gateway: the running time of its first status without hearsMatcher since its last applied batch. */
+    private final Long2LongHashMap inputLossTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     private final BitSet idsWithCancels = new BitSet();
     private final BitSet linkedIds = new BitSet();
     private final Long2LongHashMap witnessedIndexes = new Long2LongHashMap(Long.MIN_VALUE);
@@ -137,6 +140,9 @@ public final class GatewayLiveness {
     public void recordStatus(int clientId, GatewayStatusDecoder status) {
         recordMessage(clientId);
         setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
+        if (!isReachable(clientId)) {
+            inputLossTimesNs.putIfAbsent(clientId, runningTimeNs);
+        }
         linkedIds.set(clientId);
         witnessedIndexes.put(clientId, Math.max(0, status.witnessedIndex()));
         idsWithCancels.set(clientId, status.mayHaveCancels() == Flag.TRUE);
@@ -160,6 +166,13 @@ public final class GatewayLiveness {
         return runningTimeNs - lastHeardNs[clientId];
     }
 
+    /** Returns for how long a gateway that does not hear this node has committed nothing while others have, or else 0. */
+    public long getInputLossNs(int clientId) {
+        return isReachable(clientId) || isInOutage() || !inputLossTimesNs.containsKey(clientId)
+                ? 0
+                : runningTimeNs - Math.max(inputLossTimesNs.get(clientId), outageEndNs);
+    }
+
     /** Unlike {@link #getSilenceNs}, {@code durationNs} includes this node's pauses and the time before its start. */
     boolean wasHeardWithin(int clientId, long durationNs) {
         return freshInputTimesNs.get(clientId) > lastIterationNs - durationNs;
@@ -171,6 +184,7 @@ public final class GatewayLiveness {
         }
         lastBatchNs = runningTimeNs;
         batchTimesNs.put(clientId, runningTimeNs);
+        inputLossTimesNs.remove(clientId);
     }
 
     /**
