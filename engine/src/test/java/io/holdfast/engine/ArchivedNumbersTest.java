@@ -141,7 +141,7 @@ class ArchivedNumbersTest {
         return runs.stream().filter(run -> run.sessionId() == session.sessionId).toList();
     }
 
-    private static Optional<ArchiveBlock> encodeBlock(EngineFixture fixture, BlockAddress address) {
+    static Optional<ArchiveBlock> encodeBlock(EngineFixture fixture, BlockAddress address) {
         CompletableFuture<Optional<ArchiveBlock>> block = new CompletableFuture<>();
         fixture.engine.getArchive().encodeBlock(address, block::complete);
         return fixture.waitFor(block);
