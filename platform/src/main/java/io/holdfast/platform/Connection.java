@@ -39,6 +39,9 @@ public interface Connection {
     /** Returns the peer's IP address as text. */
     String getRemoteHost();
 
+    /** Half-closes the connection after the bytes already accepted. Reading continues; no write may follow. */
+    void sendEndOfStream();
+
     /**
      * Like {@link #close}, but ends only the output, because input to a closed socket makes the kernel discard what it has
      * not yet sent. Returns the socket, which the caller must poll and close, or nothing if it is already closed.

@@ -162,16 +162,16 @@ final class NioConnection implements Connection {
     }
 
     @Override
+    public void sendEndOfStream() {
+        tryShutDownOutput();
+    }
+
+    @Override
     public Optional<Connection> shutDownOutput() {
-        if (state == State.CONNECTED && channel != null) {
-            try {
-                channel.shutdownOutput();
-                handler = null;
-                setReadEnabled(false);
-                return Optional.of(this);
-            } catch (IOException e) {
-                LOG.trace("connection to {} was reset before shutdownOutput", remoteHost, e);
-            }
+        if (tryShutDownOutput()) {
+            handler = null;
+            setReadEnabled(false);
+            return Optional.of(this);
         }
         return Connection.super.shutDownOutput();
     }
@@ -183,6 +183,18 @@ final class NioConnection implements Connection {
         }
         state = State.CLOSED;
         CloseHelper.quietClose(channel);
+    }
+
+    private boolean tryShutDownOutput() {
+        if (state == State.CONNECTED && channel != null) {
+            try {
+                channel.shutdownOutput();
+                return true;
+            } catch (IOException e) {
+                LOG.trace("connection to {} was reset before shutdownOutput", remoteHost, e);
+            }
+        }
+        return false;
     }
 
     private void notifyWritable() {

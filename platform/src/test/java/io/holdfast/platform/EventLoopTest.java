@@ -50,6 +50,22 @@ final class EventLoopTest {
     }
 
     @Test
+    void readsAfterAHalfClose() throws IOException {
+        InetSocketAddress address = findFreeAddress();
+        server.sendBytes(new byte[100]);
+        loop.getNetwork().listen(address, connection -> {
+            server.attachConnection(connection);
+            connection.sendEndOfStream();
+            return server;
+        });
+        client.sendBytes(new byte[10]);
+        connectClient(address);
+        runUntil(server::hasReachedEnd);
+        assertThat(client.getReceivedByteCount()).isEqualTo(100);
+        assertThat(server.getReceivedByteCount()).isEqualTo(10);
+    }
+
+    @Test
     void reportsARefusedConnectionAsEndOfStream() throws IOException {
         connectClient(findFreeAddress());
         assertThat(client.hasReachedEnd()).isFalse();

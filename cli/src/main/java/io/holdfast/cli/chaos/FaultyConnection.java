@@ -115,8 +115,19 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     }
 
     @Override
+    public void sendEndOfStream() {
+        if (isOutputDelayed()) {
+            // An empty packet stands for the FIN.
+            packets.add(new Packet(network.getNowNs(), new UnsafeBuffer(new byte[0])));
+            network.addPendingConnection(this);
+        } else {
+            getSocket().sendEndOfStream();
+        }
+    }
+
+    @Override
     public Optional<Connection> shutDownOutput() {
-        if (queuedBytes > 0 || getFaults().blocksSending()) {
+        if (isOutputDelayed()) {
             return Connection.super.shutDownOutput();
         }
         isClosed = true;
@@ -126,13 +137,11 @@ final class FaultyConnection implements Connection, ConnectionHandler {
     @Override
     public void close() {
         isClosed = true;
-        if (queuedBytes == 0 && !getFaults().blocksSending()) {
-            getSocket().close();
-        } else {
+        if (isOutputDelayed()) {
             getSocket().setReadEnabled(false);
-            // An empty packet stands for the FIN.
-            packets.add(new Packet(network.getNowNs(), new UnsafeBuffer(new byte[0])));
-            network.addPendingConnection(this);
+            sendEndOfStream();
+        } else {
+            getSocket().close();
         }
     }
 
@@ -212,7 +221,13 @@ final class FaultyConnection implements Connection, ConnectionHandler {
         queuedBytes = 0;
         if (isClosed) {
             getSocket().close();
+        } else {
+            getSocket().sendEndOfStream();
         }
+    }
+
+    private boolean isOutputDelayed() {
+        return queuedBytes > 0 || getFaults().blocksSending();
     }
 
     private NetworkFaults getFaults() {

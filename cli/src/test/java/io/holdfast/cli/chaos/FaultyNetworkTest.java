@@ -108,6 +108,16 @@ class FaultyNetworkTest {
                 .isTrue();
     }
 
+    @Test
+    void holdsAHalfCloseBehindTheDelayedOutput() {
+        faults = NetworkFaults.ofSendDelay(Duration.ofMillis(30));
+        clients.getFirst().sendBytes(new byte[100]);
+        clients.getFirst().connection.sendEndOfStream();
+        assertThat(simulator.runUntil(() -> clients.getFirst().hasReachedEnd, SECOND_NS))
+                .isTrue();
+        assertThat(servers.getFirst().input.size()).isEqualTo(100);
+    }
+
     /** A default method that is not forwarded would make a measured node differ from a production node. */
     @Test
     void forwardsEveryDefaultMethod() {

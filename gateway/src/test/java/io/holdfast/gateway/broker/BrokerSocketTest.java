@@ -243,6 +243,9 @@ class BrokerSocketTest {
         }
 
         @Override
+        public void sendEndOfStream() {}
+
+        @Override
         public void close() {}
 
         @Override

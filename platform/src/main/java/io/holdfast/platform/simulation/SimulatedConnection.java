@@ -46,6 +46,7 @@ final class SimulatedConnection implements Connection {
     private boolean isProbeScheduled;
     private boolean isDispatchQueued;
     private boolean hasEndOfStream;
+    private boolean hasSentEndOfStream;
     private boolean isReset;
     private boolean isSilenced;
     private boolean isClosed;
@@ -76,7 +77,7 @@ final class SimulatedConnection implements Connection {
 
     @Override
     public int write(DirectBuffer buffer, int offset, int length) {
-        if (isClosed || isReset || process.hasEnded()) {
+        if (isClosed || hasSentEndOfStream || isReset || process.hasEnded()) {
             return -1;
         }
         int byteCount = shortenTransfer(Math.min(length, getWritableBytes()));
@@ -123,10 +124,16 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
-    public void close() {
-        if (!isClosed && peer != null) {
+    public void sendEndOfStream() {
+        if (!isClosed && !hasSentEndOfStream && peer != null) {
+            hasSentEndOfStream = true;
             getSender().sendData(getPeer().writePosition, true);
         }
+    }
+
+    @Override
+    public void close() {
+        sendEndOfStream();
         markClosed();
     }
 

@@ -43,6 +43,9 @@ final class TlsConnection implements Connection, ConnectionHandler {
      */
     private boolean isLastByteWithheld;
 
+    /** The socket is half-closed once it has accepted the closing alert. */
+    private boolean isEndOfStreamPending;
+
     private boolean isDispatching;
     private boolean isNotificationPending;
     private long readByteCount;
@@ -145,6 +148,18 @@ final class TlsConnection implements Connection, ConnectionHandler {
     @Override
     public String getRemoteHost() {
         return getSocket().getRemoteHost();
+    }
+
+    @Override
+    public void sendEndOfStream() {
+        if (state == State.ESTABLISHED) {
+            isEndOfStreamPending = true;
+            codec.acquireBuffers();
+            codec.closeOutput();
+            flushOutput();
+        } else {
+            getSocket().sendEndOfStream();
+        }
     }
 
     @Override
@@ -276,6 +291,9 @@ final class TlsConnection implements Connection, ConnectionHandler {
     private void flushOutput() {
         if (!codec.sendTo(getSocket())) {
             setState(State.FAILED);
+        } else if (isEndOfStreamPending && !codec.hasOutput()) {
+            isEndOfStreamPending = false;
+            getSocket().sendEndOfStream();
         }
         codec.releaseBuffersIfEmpty();
     }

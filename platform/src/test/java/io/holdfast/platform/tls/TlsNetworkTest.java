@@ -129,6 +129,47 @@ final class TlsNetworkTest {
         assertThat(connections.getFirst().write(payload, 0, 1)).isNegative();
     }
 
+    /** A socket buffer of 10 bytes cannot take the closing alert at once. */
+    @ParameterizedTest
+    @CsvSource({"TLSv1.3, 10", "TLSv1.3, 65536", "TLSv1.2, 10", "TLSv1.2, 65536"})
+    void readsAfterAHalfClose(String protocol, int socketBufferBytes) {
+        Simulator simulator = createSimulator(socketBufferBytes, 0);
+        SSLContext context = TestCertificates.createTrustedContext(protocol);
+        ScriptedPeer server = new ScriptedPeer();
+        ScriptedPeer client = new ScriptedPeer();
+        List<Connection> connections = connectPeers(simulator, context, client, server);
+        connections.getFirst().setReadEnabled(false);
+
+        connections.getLast().sendEndOfStream();
+        client.sendBytes(new byte[1000]);
+        simulator.runFor(TIMEOUT_NS);
+        assertThat(server.getReceivedByteCount()).isEqualTo(1000);
+        assertThat(server.hasReachedEnd()).isFalse();
+
+        connections.getFirst().setReadEnabled(true);
+        assertThat(simulator.runUntil(server::hasReachedEnd, TIMEOUT_NS)).isTrue();
+    }
+
+    /** Returns the established connections of {@code client} and {@code server}, in that order. */
+    private static List<Connection> connectPeers(
+            Simulator simulator, SSLContext context, ScriptedPeer client, ScriptedPeer server) {
+        List<Connection> connections = new ArrayList<>();
+        startNode(
+                simulator,
+                "server",
+                context,
+                network -> network.listen(ADDRESS, connection -> {
+                    connections.add(connection);
+                    return server.attachConnection(connection);
+                }));
+        startNode(simulator, "client", context, network -> {
+            connections.add(network.connect(ADDRESS, client));
+            client.attachConnection(connections.getFirst());
+        });
+        simulator.runFor(TIMEOUT_NS);
+        return connections;
+    }
+
     private static Simulator createSimulator(int socketBufferBytes, double shortTransferProbability) {
         Options base = Options.DEFAULT;
         return new Simulator(
