@@ -13,10 +13,8 @@ above 1. The answer to a Logout and the Logout of an error wait for the resend, 
 cannot wait, a stop and a disabled session close the connection without a Logout. Repeating the rest of the gap with 97=Y was rejected: every engine would
 get thousands of reports twice. A scheduled reset is unchanged, because it renumbers the undelivered reports.
 
-**What remains.** A model that tested this fix found two limits, and each has an expected failure in that class. A stop or a disabled session still sends its
-Logout within a round trip of a Logon, if the missing messages had been written; omitting every such Logout was not tried, for lack of time. The close without a
-Logout is a regression: 35 to 40 orders that crossed it were refused at the backup. It was kept, because a refusal is better than a lost fill. Shutting down only the
-output, and reading on, would remove it, and was not built.
+**Later fixes.** The close without a Logout [refused the orders that crossed it](bug-drain-close-refuses-crossing-orders.md). A
+[stop just after a Logon](bug-logout-after-logon-skips-lost-report.md) and a [Reject](bug-reject-ahead-of-gap-skips-report.md) still caused the skip.
 
 **Test.** The `sendsTheLogout` and `closesWithoutALogout` cases of `CountedLogoutScenarioTest`. `ResenderTest.endsWhenTheSessionIsDisabled` now requires that no
 Logout is sent.

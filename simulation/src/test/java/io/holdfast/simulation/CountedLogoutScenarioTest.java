@@ -10,16 +10,19 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Like QuickFIX C++, the broker raises its expected MsgSeqNum for every Logout, whatever that Logout's number. */
+/** Like QuickFIX C++, the broker raises its expected MsgSeqNum for every Logout and Reject, whatever that message's number. */
 class CountedLogoutScenarioTest {
     /** More than the buffers of a socket hold. */
     private static final int BACKLOG_FILL_COUNT = 4000;
+
+    private static final String MALFORMED_ORDER = "11=BAD|21=4|55=SYM0|54=1|38=1|40=2|44=1";
 
     private final SessionVenue venue = new SessionVenue(Policy.NONE);
     private int expectedSeqNum = 3;
@@ -197,29 +200,18 @@ class CountedLogoutScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void sendsNoLogoutAheadOfTheResendOfAFailedConnection(boolean isStopped) {
+    @ValueSource(strings = {"drain", "stop", "disable"})
+    void sendsNoLogoutAheadOfTheResendOfAFailedConnection(String cause) {
         venue.broker.setReadEnabled(false);
         venue.fillOrder(3);
         venue.broker.closeConnection();
         venue.runForMs(100);
         venue.logOn(PRIMARY);
 
-        if (isStopped) {
-            venue.primary.execute(() -> venue.cluster.gateways.getFirst().requestShutdown(() -> {}));
-        } else {
-            startDrain();
-        }
+        endSession(cause);
         venue.runForMs(300);
 
-        List<String> logouts = venue.broker.listMessages("35=5");
-        if (isStopped) {
-            KnownIssue.expectFailure(
-                    "early Logouts",
-                    () -> assertThat(logouts).as("early Logouts").isEmpty());
-        } else {
-            assertThat(logouts).isEmpty();
-        }
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
     }
 
     @Test
@@ -243,12 +235,7 @@ class CountedLogoutScenarioTest {
                         venue.primary, venue.broker.getNode(), LinkConditions.IDEAL.withBitsPerSecond(200_000));
         venue.broker.setReadEnabled(true);
 
-        switch (cause) {
-            case "drain" -> startDrain();
-            case "stop" ->
-                venue.primary.execute(() -> venue.cluster.gateways.getFirst().requestShutdown(() -> {}));
-            default -> venue.defineSession(venue.definition.withAccess(false, venue.definition.passwordHash()));
-        }
+        endSession(cause);
         venue.runForMs(cause.equals("drain") ? 16_000 : 700);
         venue.simulator.getNetwork().setAllLinkConditions(LinkConditions.IDEAL);
 
@@ -259,6 +246,154 @@ class CountedLogoutScenarioTest {
 
     @Test
     void executesARequestThatCrossesTheEndOfADrainInALongResend() {
+        drainInLongResend();
+
+        venue.broker.sendMessage("D", "11=LATE|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.runForMs(1000);
+
+        long orderCount = venue.cluster.findLeader().orElseThrow().getGauge("resting_orders");
+        assertThat(orderCount).as("resting orders").isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversTheAnswersFromAfterTheHalfCloseOnTheNextConnection(boolean isReset) {
+        drainInLongResend();
+
+        venue.broker.sendMessage("U1", "58=Unsupported");
+        venue.runForMs(100);
+        venue.broker.sendMessage("D", "11=LATE|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.cluster.waitUntil("the connection is closed", venue.broker::isClosed);
+        if (isReset) {
+            venue.logOnWithReset(BACKUP);
+        } else {
+            recoverFills(BACKUP);
+        }
+
+        assertThat(venue.waitForMessage("11=LATE")).contains("|150=0|");
+        assertThat(venue.broker.listMessages("35=j")).hasSize(1);
+        assertThat(venue.broker.listMessages("35=2")).isEmpty();
+    }
+
+    @Test
+    void sendsNoLogoutAheadOfAResendRequestThatIsDelayedByOverASecond() {
+        logOnAfterFills(3);
+
+        startDrain();
+        venue.runForMs(1500);
+        venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
+        venue.runForMs(500);
+
+        KnownIssue.expectFailure(
+                "fills before the Logout",
+                () -> assertThat(countFillsBeforeLogout())
+                        .as("fills before the Logout")
+                        .isEqualTo(3));
+    }
+
+    /** 1,000 Rejects exceed the limit of the deferred answers, so the gateway suspends its input. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void sendsTheRejectsAfterTheResend(int rejectCount) {
+        startBlockedResend();
+
+        for (int index = 0; index < rejectCount; index++) {
+            venue.broker.sendMessage("D", MALFORMED_ORDER);
+        }
+        venue.broker.sendMessage("1", "112=LAST");
+        venue.runForMs(1000);
+        venue.broker.setReadEnabled(true);
+
+        String heartbeat = venue.waitForMessage("112=LAST");
+        assertThat(countFillsBefore("35=3")).isEqualTo(BACKLOG_FILL_COUNT);
+        assertThat(venue.broker.listMessages("35=3"))
+                .hasSize(rejectCount)
+                .allMatch(reject -> reject.contains("|371=21|372=D|") && getSeqNum(reject) < getSeqNum(heartbeat))
+                .map(reject -> Integer.parseInt(getField(reject, 45)))
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void answersAValidOrderWhileARejectIsDeferred() {
+        startBlockedResend();
+
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.broker.sendMessage("D", "11=VALID|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.runForMs(1000);
+        venue.broker.setReadEnabled(true);
+
+        venue.waitForMessage("35=3");
+        assertThat(countFillsBefore("11=VALID")).isLessThan(countFillsBefore("35=3"));
+    }
+
+    @Test
+    void sendsTheRejectOfAFatalErrorBetweenTheResendAndTheLogout() {
+        startBlockedResend();
+
+        venue.broker.setClockOffsetNs(TimeUnit.HOURS.toNanos(1));
+        venue.broker.sendMessage("0", "112=FUTURE");
+        venue.runForMs(1000);
+        venue.broker.setReadEnabled(true);
+
+        String logout = venue.waitForMessage("35=5");
+        assertThat(countFillsBefore("35=3")).isEqualTo(BACKLOG_FILL_COUNT);
+        assertThat(getSeqNum(venue.waitForMessage("35=3"))).isEqualTo(getSeqNum(logout) - 1);
+    }
+
+    @Test
+    void excludesAnOutageFromTheWaitOfADrain() {
+        logOnAfterBacklog();
+        venue.pauseMatchers();
+        venue.runForMs(2000);
+        startDrain();
+        venue.runForMs(16_000);
+        requestBlockedResend();
+
+        venue.cluster.repairAll();
+        venue.runForMs(5000);
+        venue.broker.setReadEnabled(true);
+
+        venue.waitForMessage("35=5");
+        assertThat(countFillsBeforeLogout()).isEqualTo(BACKLOG_FILL_COUNT);
+    }
+
+    @Test
+    void refusesTheFirstLogonAfterAMoveThatHasWaitedOver10Seconds() {
+        venue.pauseMatchers();
+        venue.runForMs(2000);
+        SimulatedOperator.moveSession(venue.simulator, venue.cluster.gateways.getFirst(), "S0", 90);
+        venue.runForMs(11_000);
+        venue.cluster.repairAll();
+        venue.waitForMessage("35=5");
+
+        venue.broker.tryLogOn(PRIMARY, venue.broker.getNextSeqNum(), "141=N");
+        venue.runForMs(1000);
+
+        assertThat(venue.listAllMessages()).isEmpty();
+        assertThat(venue.broker.isClosed()).isTrue();
+    }
+
+    @Test
+    void executesAnOrderBehindTheBrokersGapBeforeTheLogoutOfADrain() {
+        int gapSeqNum = venue.broker.getNextSeqNum();
+        venue.broker.setNextSeqNum(gapSeqNum + 1);
+        venue.broker.sendMessage("D", "11=QUEUED|55=SYM0|54=1|38=1|40=2|44=1");
+        venue.waitForMessage("35=2");
+
+        startDrain();
+        venue.runForMs(500);
+        venue.broker.resendMessage(gapSeqNum, "4", "123=Y|36=" + (gapSeqNum + 1));
+
+        venue.waitForMessage("35=5");
+        assertThat(venue.broker.listMessages("11=QUEUED"))
+                .singleElement()
+                .asString()
+                .contains("|150=0|");
+    }
+
+    /** Returns when the gateway has given up the resend, and the broker has yet to read the end of the stream. */
+    private void drainInLongResend() {
         startBlockedResend();
         venue.simulator
                 .getNetwork()
@@ -268,20 +403,20 @@ class CountedLogoutScenarioTest {
         startDrain();
         venue.runForMs(16_000);
         assertThat(venue.broker.isClosed()).isFalse();
-
-        venue.broker.sendMessage("D", "11=LATE|55=SYM0|54=1|38=1|40=2|44=1");
-        venue.runForMs(1000);
-
-        long orderCount = venue.cluster.findLeader().orElseThrow().getGauge("resting_orders");
-        KnownIssue.expectFailure(
-                "resting orders",
-                () -> assertThat(orderCount).as("resting orders").isOne());
     }
 
     private void startBlockedResend() {
+        logOnAfterBacklog();
+        requestBlockedResend();
+    }
+
+    private void logOnAfterBacklog() {
         venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=" + BACKLOG_FILL_COUNT + "|40=2|44=5|59=1");
         expectedSeqNum = getSeqNum(venue.waitForMessage("150=5")) + 1;
         logOnAfterFills(BACKLOG_FILL_COUNT);
+    }
+
+    private void requestBlockedResend() {
         venue.broker.setReadEnabled(false);
         venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
         venue.runForMs(1000);
@@ -294,13 +429,26 @@ class CountedLogoutScenarioTest {
         venue.logOn(PRIMARY);
     }
 
+    private void endSession(String cause) {
+        switch (cause) {
+            case "drain" -> startDrain();
+            case "stop" ->
+                venue.primary.execute(() -> venue.cluster.gateways.getFirst().requestShutdown(() -> {}));
+            default -> venue.defineSession(venue.definition.withAccess(false, venue.definition.passwordHash()));
+        }
+    }
+
     private void startDrain() {
         SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 90);
     }
 
     private long countFillsBeforeLogout() {
+        return countFillsBefore("35=5");
+    }
+
+    private long countFillsBefore(String field) {
         return venue.listAllMessages().stream()
-                .takeWhile(message -> !message.contains("|35=5|"))
+                .takeWhile(message -> !message.contains("|" + field + "|"))
                 .filter(message -> message.contains("|150=F|"))
                 .count();
     }

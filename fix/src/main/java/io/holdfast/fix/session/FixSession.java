@@ -29,6 +29,7 @@ public final class FixSession {
     private final SessionIdentity identity;
     private final SessionRules rules;
     private final LogonRequest logon;
+    private final DeferredAnswers deferredAnswers;
     private final SessionMessages messages;
     private final InboundSequence inbound;
     private final HeartbeatTimer timer;
@@ -75,13 +76,19 @@ public final class FixSession {
         this.rules = rules;
         this.logon = logon;
         this.nowNs = nowNs;
-        messages = new SessionMessages(host, identity.getVersion());
+        deferredAnswers = new DeferredAnswers(host);
+        messages = new SessionMessages(host, identity.getVersion(), deferredAnswers);
         inbound = new InboundSequence(nextInboundSeqNum, host);
         timer = new HeartbeatTimer(logon.heartbeatSeconds(), nowNs);
     }
 
     public long getNextInboundSeqNum() {
         return inbound.getNextSeqNum();
+    }
+
+    /** Tells whether a received message waits for the broker's resend of earlier ones. */
+    public boolean hasInboundGap() {
+        return inbound.getNextSeqNum() <= inbound.getHighestEarlySeqNum();
     }
 
     public boolean canAcceptMessage() {
@@ -172,7 +179,7 @@ public final class FixSession {
         }
         switch (timer.pollAction(nowNs)) {
             case NONE -> {}
-            case HEARTBEAT -> messages.sendHeartbeat(null);
+            case HEARTBEAT -> messages.sendHeartbeat();
             case TEST_REQUEST -> messages.sendTestRequest();
             case DISCONNECT -> host.disconnect(DisconnectReason.HEARTBEAT_TIMEOUT, false);
         }
@@ -222,7 +229,7 @@ public final class FixSession {
 
     /**
      * Completes a logout or a reset that waited for answers. Returns true while it still waits. A Logout also waits for a resend; a move
-     * or a disabled session cannot, and ends without a Logout.
+     * or a disabled session cannot, and half-closes the connection instead.
      */
     public boolean continueEnding(long nowNs) {
         if (state != State.ENDING || host.hasUnansweredRequests()) {
@@ -244,17 +251,10 @@ public final class FixSession {
             if (host.isResending() && (mayWait || endReason != DisconnectReason.LOGOUT_BY_VENUE)) {
                 return true;
             }
-            host.cancelResends();
-            logoutSentNs = this.nowNs;
-            endSession();
-            return false;
+            host.endOutputWithoutLogout();
+        } else {
+            sendLogout();
         }
-        if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {
-            maxResendSeqNum = host.getNextOutboundSeqNum() - 1;
-            // Its answer confirms the output that the reset will waive.
-            messages.sendTestRequest();
-        }
-        messages.sendLogout(logoutText);
         if (endReason == DisconnectReason.LOGOUT_BY_BROKER) {
             endSession();
         } else {
@@ -274,6 +274,26 @@ public final class FixSession {
         messages.sendReject(message, reason, refTag);
     }
 
+    /** Tells whether the answer to one more message fits among those that wait for a resend. */
+    public boolean canDeferAnswer() {
+        return !deferredAnswers.isFull();
+    }
+
+    /** Must be called when a range given to {@link SessionHost#resendMessages} has been written. */
+    public void onResendCompleted() {
+        deferredAnswers.sendAllIfDue();
+    }
+
+    private void sendLogout() {
+        deferredAnswers.sendAll();
+        if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {
+            maxResendSeqNum = host.getNextOutboundSeqNum() - 1;
+            // Its answer confirms the output that the reset will waive.
+            messages.sendTestRequest();
+        }
+        messages.sendLogout(logoutText);
+    }
+
     /** Returns false if the session ends because the broker does not fill its gap. */
     private boolean continueRecovery(boolean inputSuspended) {
         long nextSeqNum = inbound.getNextSeqNum();
@@ -285,9 +305,7 @@ public final class FixSession {
         }
         if (resendRequest.isRetryDue(nextSeqNum, nowNs, isSuspended)) {
             sendResendRequest();
-        } else if (nextSeqNum <= inbound.getHighestEarlySeqNum()
-                && !inputSuspended
-                && nowNs - lastInputNs >= RESEND_IDLE_TIMEOUT_NS) {
+        } else if (hasInboundGap() && !inputSuspended && nowNs - lastInputNs >= RESEND_IDLE_TIMEOUT_NS) {
             requestResend(inbound.getHighestEarlySeqNum() + 1);
         }
         return true;
@@ -491,7 +509,7 @@ public final class FixSession {
         }
         switch (msgType) {
             case MsgTypes.HEARTBEAT, MsgTypes.REJECT, MsgTypes.BUSINESS_MESSAGE_REJECT -> {}
-            case MsgTypes.TEST_REQUEST -> messages.sendHeartbeat(message);
+            case MsgTypes.TEST_REQUEST -> messages.answerTestRequest(message);
             case MsgTypes.RESEND_REQUEST -> serveResendRequest(message);
             case MsgTypes.SEQUENCE_RESET -> applySequenceReset(message);
             case MsgTypes.LOGOUT -> logOut(null, DisconnectReason.LOGOUT_BY_BROKER);

@@ -36,8 +36,8 @@ public interface SessionHost extends GapQueueBudget {
     /** Tells whether the broker has asked for messages that are not yet resent, or may be about to ask for some. */
     boolean mayBrokerHaveGap();
 
-    /** Serves no ResendRequest any more. */
-    void cancelResends();
+    /** Cancels the resends, and half-closes the connection after the queued output. Input continues as after a Logout. */
+    void endOutputWithoutLogout();
 
     /** Tells whether a slow reader may not yet have seen the last message. */
     boolean mayHaveUnreadOutput();

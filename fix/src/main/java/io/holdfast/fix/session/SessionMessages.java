@@ -16,10 +16,12 @@ final class SessionMessages {
 
     private final SessionHost host;
     private final FixVersion version;
+    private final DeferredAnswers deferredAnswers;
 
-    SessionMessages(SessionHost host, FixVersion version) {
+    SessionMessages(SessionHost host, FixVersion version, DeferredAnswers deferredAnswers) {
         this.host = host;
         this.version = version;
+        this.deferredAnswers = deferredAnswers;
     }
 
     /** FIX 4.2 does not define tag 789, and an engine that sends it there still rejects it in the reply. */
@@ -43,13 +45,20 @@ final class SessionMessages {
         host.sendMessage();
     }
 
-    /** Sends a Heartbeat, as the answer to {@code testRequest} if there is one. */
-    void sendHeartbeat(@Nullable FixMessage testRequest) {
-        FixWriter writer = host.beginMessage(MsgTypes.HEARTBEAT);
-        if (testRequest != null) {
-            copyField(testRequest, Tags.TEST_REQ_ID, writer, Tags.TEST_REQ_ID);
-        }
+    void sendHeartbeat() {
+        host.beginMessage(MsgTypes.HEARTBEAT);
         host.sendMessage();
+    }
+
+    /** The Heartbeat follows the Rejects of all earlier messages. */
+    void answerTestRequest(FixMessage testRequest) {
+        CopiedFields testRequestId = new CopiedFields().addField(testRequest, Tags.TEST_REQ_ID, Tags.TEST_REQ_ID);
+        if (deferredAnswers.isEmpty()) {
+            testRequestId.writeFields(host.beginMessage(MsgTypes.HEARTBEAT));
+            host.sendMessage();
+        } else {
+            deferredAnswers.sendOrDefer(MsgTypes.HEARTBEAT, testRequestId.countBytes(), testRequestId::writeFields);
+        }
     }
 
     void sendTestRequest() {
@@ -73,25 +82,26 @@ final class SessionMessages {
         host.sendMessage();
     }
 
+    /** Like a Logout, a Reject ahead of the broker's gap makes QuickFIX C++ skip the gap's first message, so it is deferred. */
     void sendReject(FixMessage rejected, SessionRejectReason reason, int refTag) {
-        FixWriter writer = host.beginMessage(MsgTypes.REJECT);
+        CopiedFields routingFields = new CopiedFields();
         for (int index = 0; index < RoutingTags.COUNT; index++) {
             int tag = RoutingTags.getTag(index);
-            copyField(rejected, tag, writer, RoutingTags.reverseTag(tag));
+            routingFields.addField(rejected, tag, RoutingTags.reverseTag(tag));
         }
-        writer.putLong(Tags.REF_SEQ_NUM, rejected.getLong(Tags.MSG_SEQ_NUM));
-        if (refTag != NO_TAG) {
-            writer.putLong(Tags.REF_TAG_ID, refTag);
-        }
-        copyField(rejected, Tags.MSG_TYPE, writer, Tags.REF_MSG_TYPE);
-        if (reason.isDefinedIn(version)) {
-            writer.putLong(Tags.SESSION_REJECT_REASON, reason.getCode());
-        }
-        writer.putText(Tags.TEXT, reason.getText());
-        host.sendMessage();
-    }
-
-    private static void copyField(FixMessage source, int sourceTag, FixWriter writer, int targetTag) {
-        writer.putBytes(targetTag, source.getBuffer(), source.getOffset(sourceTag), source.getLength(sourceTag));
+        long refSeqNum = rejected.getLong(Tags.MSG_SEQ_NUM);
+        CopiedFields refMsgType = new CopiedFields().addField(rejected, Tags.MSG_TYPE, Tags.REF_MSG_TYPE);
+        deferredAnswers.sendOrDefer(MsgTypes.REJECT, routingFields.countBytes() + refMsgType.countBytes(), writer -> {
+            routingFields.writeFields(writer);
+            writer.putLong(Tags.REF_SEQ_NUM, refSeqNum);
+            if (refTag != NO_TAG) {
+                writer.putLong(Tags.REF_TAG_ID, refTag);
+            }
+            refMsgType.writeFields(writer);
+            if (reason.isDefinedIn(version)) {
+                writer.putLong(Tags.SESSION_REJECT_REASON, reason.getCode());
+            }
+            writer.putText(Tags.TEXT, reason.getText());
+        });
     }
 }

@@ -231,7 +231,7 @@ final class Transcript implements SessionHost {
     }
 
     @Override
-    public void cancelResends() {
+    public void endOutputWithoutLogout() {
         isResending = false;
     }
 

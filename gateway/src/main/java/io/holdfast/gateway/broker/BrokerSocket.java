@@ -241,6 +241,10 @@ public final class BrokerSocket implements ConnectionHandler {
         return closed ? -1 : connection.write(buffer, offset, length);
     }
 
+    void sendEndOfStream() {
+        connection.sendEndOfStream();
+    }
+
     /** Returns true if the listener has refused input. */
     private boolean processTurn() {
         long endPosition = inputBytes.getHead() + TURN_LENGTH;

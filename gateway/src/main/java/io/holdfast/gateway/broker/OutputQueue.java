@@ -37,6 +37,7 @@ public final class OutputQueue {
 
     private boolean blocked;
     private boolean failed;
+    private boolean hasSentEndOfStream;
     private long progressNs;
     private long stallStartNs;
     private long readDeadlineNs;
@@ -84,8 +85,17 @@ public final class OutputQueue {
         return holds.isEmpty() ? NO_HOLD : holds.getBuffer().getLong(holds.getHeadOffset() + Long.BYTES);
     }
 
+    /** Tells whether nothing is left to write. */
     public boolean isEmpty() {
-        return messages.isEmpty() && resentMessages.isEmpty();
+        return hasSentEndOfStream || (messages.isEmpty() && resentMessages.isEmpty());
+    }
+
+    /** Half-closes the connection if the queue is empty. Later messages stay unwritten. Idempotent. */
+    public void sendEndOfStreamIfEmpty() {
+        if (!hasSentEndOfStream && isEmpty()) {
+            hasSentEndOfStream = true;
+            socket.sendEndOfStream();
+        }
     }
 
     /** Tells whether output has lately waited for the broker most of the time. A burst that fills the socket has not. */
@@ -157,7 +167,10 @@ public final class OutputQueue {
     /** Writes what is released, but no new message at or after {@code barrierPosition}. */
     public void flush(long releasedStreamPosition, long barrierPosition, long nowNs) {
         long limit = Math.min(releaseHolds(releasedStreamPosition), barrierPosition);
-        if (!blocked && write(messages, writeLimit, nowNs) && write(resentMessages, resentMessages.getTail(), nowNs)) {
+        if (!blocked
+                && !hasSentEndOfStream
+                && write(messages, writeLimit, nowNs)
+                && write(resentMessages, resentMessages.getTail(), nowNs)) {
             if (limit > writeLimit) {
                 writeLimit = limit;
                 lastReleaseNs = nowNs;

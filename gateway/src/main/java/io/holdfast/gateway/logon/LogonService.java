@@ -33,12 +33,12 @@ import io.holdfast.protocol.sbe.LogonStep;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -90,7 +90,7 @@ public final class LogonService {
     private final SequencedSet<PendingLogon> authenticated = new LinkedHashSet<>();
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
-    private final Map<SessionEntry, Long> moveTimesNs = new HashMap<>();
+    private final Set<SessionEntry> movedEntries = new HashSet<>();
     private final LogonAttempts attempts = new LogonAttempts();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
@@ -155,7 +155,7 @@ public final class LogonService {
         if (session == null || !session.isConnected()) {
             return false;
         }
-        moveTimesNs.put(entry, clock.getNowNs());
+        movedEntries.add(entry);
         scheduler.getMover().scheduleMove(session, move);
         return true;
     }
@@ -395,8 +395,8 @@ public final class LogonService {
         pending.firstAttempt = attempts.addAttempt(claim.entry().getSessionId(), claim.request());
         unauthenticated.remove(pending);
         authenticated.add(pending);
-        Long moveTimeNs = moveTimesNs.remove(claim.entry());
-        if (isDraining() || (moveTimeNs != null && clock.getNowNs() - moveTimeNs < MOVE_REFUSAL_NS)) {
+        boolean wasMoved = movedEntries.remove(claim.entry());
+        if (isDraining() || (wasMoved && claim.entry().getDisconnectedNs(clock.getNowNs()) < MOVE_REFUSAL_NS)) {
             refuseLogon(pending, DisconnectReason.DRAINING);
         } else {
             queueIfSessionIsFree(pending, claim.entry(), clock.getNowNs());

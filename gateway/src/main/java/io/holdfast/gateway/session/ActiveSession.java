@@ -186,9 +186,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         scheduler.scheduleWork(this);
     }
 
-    /** Unlike {@link #mayBrokerHaveGap}, this covers messages that were written to a connection that then failed. */
+    /** Tells whether either side may be waiting for a resend. */
     boolean mayNeedResend() {
-        return isConnected() && (mayBrokerHaveGap() || (awaitsFirstInput && grant.replySeqNum() > 1));
+        return isConnected() && (mayBrokerHaveGap() || protocol.hasInboundGap());
     }
 
     /** Records the reconnect timeout. Returns false while the Logon reply is held, because any record completes a reset. */
@@ -334,6 +334,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         boolean isEnding = protocol.continueEnding(clock.getNowNs());
         flushOutput();
         while (output.continueResend()) {
+            protocol.onResendCompleted();
             flushOutput();
         }
         if (canSendReports()) {
@@ -407,6 +408,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public boolean canAcceptMessage() {
         return protocol.canAcceptMessage()
+                && protocol.canDeferAnswer()
                 && !flow.isFull()
                 && output.canAcceptResponse(client.getSequenceLease())
                 && (hasCredit() || gate.isExempt(socket.peekMessage()));
@@ -538,12 +540,14 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean mayBrokerHaveGap() {
-        return resender.hasUnservedRequest() || (awaitsFirstInput && delivery.hasGap());
+        // A failed connection can have lost any message before the reply, even one that counts as delivered.
+        return resender.hasUnservedRequest() || (awaitsFirstInput && (grant.replySeqNum() > 1 || delivery.hasGap()));
     }
 
     @Override
-    public void cancelResends() {
+    public void endOutputWithoutLogout() {
         resender.cancelResends();
+        outbound.omitLogout();
     }
 
     @Override
@@ -644,6 +648,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     private void startSettling() {
         state = State.SETTLING;
+        entry.setDisconnectTimeNs(clock.getNowNs());
         entry.setLastLogonUnanswered(logonGate.isClosed());
         logonResolver.resolveOwnLogon(LogonResolution.ABANDONED);
         logonGate.open();

@@ -28,6 +28,7 @@ final class OutboundSequence {
     private long lastHeldSeqNum;
     private long lastStoredSeqNum;
     private boolean hasSentLogout;
+    private boolean isLogoutOmitted;
     private int reconnectTimeoutS;
     private int outagePhase;
 
@@ -85,8 +86,19 @@ final class OutboundSequence {
         inboundSendingTimeNs = sendingTimeNs;
     }
 
+    /** Also true after {@link #omitLogout}. */
     boolean hasSentLogout() {
         return hasSentLogout;
+    }
+
+    /** The end of the stream replaces the Logout, and takes no MsgSeqNum. */
+    void omitLogout() {
+        hasSentLogout = true;
+        isLogoutOmitted = true;
+    }
+
+    boolean isLogoutOmitted() {
+        return isLogoutOmitted;
     }
 
     int getEpochFloor() {

@@ -19,6 +19,7 @@ public final class SessionEntry {
     private int lastOwnedEpoch;
     private long disabledVersion;
     private boolean wasLastLogonUnanswered;
+    private long disconnectTimeNs;
 
     SessionEntry(int sessionId, SessionDefinition definition, FirmEntry firm, VenueLimits limits) {
         this.sessionId = sessionId;
@@ -38,6 +39,15 @@ public final class SessionEntry {
 
     public SessionAdmission getAdmission() {
         return admission;
+    }
+
+    /** Returns the time since the end of the session's last connection here, or 0 while it is connected. Requires an earlier Logon. */
+    public long getDisconnectedNs(long nowNs) {
+        return active != null && active.isConnected() ? 0 : nowNs - disconnectTimeNs;
+    }
+
+    void setDisconnectTimeNs(long timeNs) {
+        disconnectTimeNs = timeNs;
     }
 
     boolean wasLastLogonUnanswered() {

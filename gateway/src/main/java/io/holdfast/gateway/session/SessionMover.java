@@ -13,14 +13,20 @@ import java.util.SequencedMap;
 public final class SessionMover {
     private static final long LOGOUT_INTERVAL_NS = 4_000_000L;
 
-    /** For how long the moves wait for their brokers' resends. With the 40 s after a Logout, it is below the minute of {@code drain-gateway}. */
+    /** For how long a move waits for the resends of both sides, outages excluded. With the 40 s after a Logout, it is below the minute of {@code drain-gateway}. */
     private static final long RESEND_TIMEOUT_NS = 15_000_000_000L;
 
-    private final SequencedMap<ActiveSession, SessionMove> pendingMoves = new LinkedHashMap<>();
+    private final SequencedMap<ActiveSession, PendingMove> pendingMoves = new LinkedHashMap<>();
     private final ArrayDeque<AnnouncedMove> announcedMoves = new ArrayDeque<>();
     private final RecordStream records;
     private long nextLogoutNs = Long.MIN_VALUE;
-    private long resendDeadlineNs;
+    private long lastPollNs;
+
+    /** A clock that advances only while the gateway has a leader. */
+    private long leaderTimeNs;
+
+    /** {@code resendDeadlineNs} is a value of {@code leaderTimeNs}. */
+    private record PendingMove(SessionMove move, long resendDeadlineNs) {}
 
     private record AnnouncedMove(ActiveSession session, SessionMove move, long recordPosition) {}
 
@@ -29,7 +35,7 @@ public final class SessionMover {
     }
 
     public void scheduleMove(ActiveSession session, SessionMove move) {
-        pendingMoves.put(session, move);
+        pendingMoves.put(session, new PendingMove(move, leaderTimeNs + RESEND_TIMEOUT_NS));
     }
 
     void cancelMoves() {
@@ -42,20 +48,20 @@ public final class SessionMover {
 
     void logOutNextIfDue(boolean hasLeader, long nowNs) {
         logOutThrough(records.getCommittedPosition());
-        if (!hasPendingMoves()) {
-            resendDeadlineNs = nowNs + RESEND_TIMEOUT_NS;
-        }
+        leaderTimeNs += hasLeader ? nowNs - lastPollNs : 0;
+        lastPollNs = nowNs;
         if (hasLeader && hasPendingMoves() && nowNs >= nextLogoutNs) {
             nextLogoutNs = nowNs + LOGOUT_INTERVAL_NS;
-            Map.Entry<ActiveSession, SessionMove> next = pendingMoves.pollFirstEntry();
-            boolean awaitsResend = nowNs - resendDeadlineNs < 0 && next.getKey().mayNeedResend();
-            if (!awaitsResend && next.getKey().tryAnnounceMove(next.getValue())) {
+            Map.Entry<ActiveSession, PendingMove> next = pendingMoves.pollFirstEntry();
+            boolean awaitsResend = leaderTimeNs - next.getValue().resendDeadlineNs() < 0
+                    && next.getKey().mayNeedResend();
+            if (!awaitsResend && next.getKey().tryAnnounceMove(next.getValue().move())) {
                 announcedMoves.add(new AnnouncedMove(
                         next.getKey(),
-                        next.getValue(),
+                        next.getValue().move(),
                         records.getCommittedPosition() + records.getUncommittedBytes()));
             } else {
-                scheduleMove(next.getKey(), next.getValue());
+                pendingMoves.put(next.getKey(), next.getValue());
             }
         }
     }
@@ -64,7 +70,7 @@ public final class SessionMover {
     public void logOutAll() {
         logOutThrough(records.getCommittedPosition());
         announcedMoves.clear();
-        pendingMoves.forEach(ActiveSession::logOutForMove);
+        pendingMoves.forEach((session, pending) -> session.logOutForMove(pending.move()));
         pendingMoves.clear();
     }
 

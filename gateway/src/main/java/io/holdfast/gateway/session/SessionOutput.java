@@ -142,6 +142,9 @@ final class SessionOutput {
         if (resender.isIdle() && queue.getBacklogBytes() == 0) {
             delivery.onWritten(outbound.getReportIndex(), outbound.getLastStoredSeqNum());
         }
+        if (outbound.isLogoutOmitted()) {
+            queue.sendEndOfStreamIfEmpty();
+        }
         return true;
     }
 
