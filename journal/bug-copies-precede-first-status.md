@@ -11,6 +11,10 @@ first delivers the statuses from the partition's start. On a new link, the retai
 **Fix.** A status without cancels counts only if its `witnessedIndex` shows an entry from after the outage. Until then, a gateway that
 is heard is awaited like one with cancels.
 
+**A regression.** A model that tested this fix paused all matchers under load, and orders with held cancels traded. The entries just before the
+pause passed for new ones, and the fix had dropped the condition that the gateway is heard after the pause. That condition is back
+(`ignoresAStatusThatWaitedInTheSocketDuringAPause`). By reading, after such a pause the index still adds nothing to it.
+
 **The wait for a slow gateway.** A first attempt was undone, because `resumesTradingAlthoughAGatewayCannotCatchUp` had passed only through this bug.
 Its links of 2 Mbit/s are saturated, so the gateway's statuses are overdue at each leader, which hands over: 90 times in 30 s. Batches
 then reach a re-elected leader behind a gap, so none of their requests is applied, but each counted as progress. They now do so for at most 6 s.

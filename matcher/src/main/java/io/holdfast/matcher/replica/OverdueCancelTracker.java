@@ -94,13 +94,14 @@ final class OverdueCancelTracker {
 
     private boolean pollGateway(int clientId, long nowNs) {
         // Copies precede a new link's first status, and a surviving link first delivers the outage's statuses.
-        boolean isStatusCurrent = liveness.hasWitnessedEntry(clientId, firstEntryIndex);
+        // After a pause of this node, firstEntryIndex can be that of the last entry before the pause.
+        boolean isHeard = liveness.wasHeardWithin(clientId, SILENCE_TIMEOUT_NS);
+        boolean isStatusCurrent = isHeard && liveness.hasWitnessedEntry(clientId, firstEntryIndex);
         boolean mayHaveCancels = liveness.mayHaveCancels(clientId);
         if (isStatusCurrent && !mayHaveCancels) {
             return false;
         }
-        boolean mayBeSending = (mayHaveCancels && liveness.hasLink(clientId))
-                || (!isStatusCurrent && liveness.wasHeardWithin(clientId, SILENCE_TIMEOUT_NS));
+        boolean mayBeSending = (mayHaveCancels && liveness.hasLink(clientId)) || (!isStatusCurrent && isHeard);
         if (mayBeSending && pollProgress(clientId, nowNs)) {
             backlogTimesNs.put(clientId, nowNs);
         }

@@ -37,6 +37,18 @@ class OverdueCancelTrackerTest {
         assertThat(pollAfterStep()).isFalse();
     }
 
+    @Test
+    void ignoresAStatusThatWaitedInTheSocketDuringAPause() {
+        nowNs += 300 * STEP_NS;
+        liveness.advanceClock(nowNs);
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
+
+        // That entry was committed between the last poll and the pause.
+        recordStatus(FIRST_ENTRY_INDEX, /* mayHaveCancels= */ false);
+
+        assertThat(pollAfterStep()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void awaitsBatchesOnlyWhileTheirRequestsAreApplied(boolean areRequestsApplied) {
