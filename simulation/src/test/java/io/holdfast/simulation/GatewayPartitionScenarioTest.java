@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,30 @@ class GatewayPartitionScenarioTest {
         venue.cluster.members.forEach(member -> network.resetLinkConditions(venue.primary, member.node));
 
         assertNoSellTrades();
+    }
+
+    /** The seller's gateway first receives the leader's statuses from the partition's start, which grant a window. */
+    @Test
+    void appliesAHeldCancelFirstAlthoughAnOutdatedStatusGrantsAWindow() {
+        venue.getSeller().logOn(true);
+        venue.runForMs(1000);
+        for (ClusterMember member : venue.cluster.members) {
+            network.partition(member.node, venue.primary);
+            network.blockDirection(venue.backup, member.node);
+            network.setLinkConditions(
+                    member.node, venue.backup, LinkConditions.IDEAL.withDelayNs(1700 * MILLISECOND_NS));
+        }
+        venue.runForMs(300);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+
+        for (ClusterMember matcher : venue.cluster.matchers) {
+            network.heal(matcher.node, venue.backup);
+            network.resetLinkConditions(matcher.node, venue.backup);
+        }
+        venue.simulator.schedule(100 * MILLISECOND_NS, network::healAll);
+
+        KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
     }
 
     private void assertNoSellTrades() {
