@@ -31,7 +31,7 @@ The second test's links have 300 kbit/s. Its failures were waits of over 30 s, a
 **Tests.** `GatewayPartitionScenarioTest.appliesAHeldCancelFirstBehindTheStatusesOfAShortPartition`,
 `OverdueCancelScenarioTest.appliesACancelAmongTheCopiesBeforeTheFirstStatusFirst` and `OverdueCancelTrackerTest`. The second is the former
 `appliesACancelBehindAGrowingBacklogFirst`, whose expected failure now needs a later cancel. On real processes with proxies, 4 of 4 rounds had fills
-before the fix, 4 to 62 each. After it, 2 of 8 rounds had one fill each.
+before the fix, 4 to 62 each. After it, 3 of 12 rounds had one fill each.
 
 **Still open.** A surviving link also delivers the leader's outdated statuses, which grant a window, and the leader applies whatever it receives.
 That probably explains those fills. `appliesAHeldCancelFirstAlthoughAnOutdatedStatusGrantsAWindow` is expected to fail. No fix has been tried.
