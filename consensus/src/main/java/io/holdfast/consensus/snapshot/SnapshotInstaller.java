@@ -59,6 +59,7 @@ public final class SnapshotInstaller {
     private final List<ByteBuffer> buffers = new ArrayList<>();
     private final int memberCount;
     private final IoPacer pacer;
+    private final long minTrialBytes;
     private Phase phase = Phase.IDLE;
     private @Nullable SnapshotDownload download;
     private int source;
@@ -91,6 +92,8 @@ public final class SnapshotInstaller {
         this.worker = worker;
         this.memberCount = memberCount;
         pacer = new IoPacer(environment, bytesPerSecond);
+        // A source that keeps up with a low pace is not slow.
+        minTrialBytes = Math.min(SOURCE_TRIAL_BYTES, bytesPerSecond);
         lastProgressNs = environment.getClock().getNanoTime();
         stagingArea = new StagingArea(environment.getDisk());
         for (int i = 0; i < SnapshotDownload.BUFFER_COUNT; i++) {
@@ -255,7 +258,7 @@ public final class SnapshotInstaller {
             worker.submit(
                     new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
         } else if (sourceWaitNs > SOURCE_TRIAL_NS
-                && receivedBytes < SOURCE_TRIAL_BYTES
+                && receivedBytes < minTrialBytes
                 && slowSourceCount < memberCount - 1) {
             // The count lets a download finish if every source is slow.
             slowSourceCount++;
