@@ -13,3 +13,6 @@ That time starts again after an outage, so that a stall of a disk that all nodes
 **Test:** `UnresponsiveGatewayScenarioTest`. The reproduction holds on real processes.
 
 **Cost:** Brokers that are still connected to such a gateway have their orders cancelled too, as at a cut-off one.
+
+**What remains:** A model that tested this fix saw new orders resume 0.1 s before the ClientLost in 2 of 6 outages that ended with a restart of matchers, and
+the absent broker's order traded. That is the known issue of a gateway that commits nothing for 3 s. Waiting for its ClientLost was not tried.

@@ -338,3 +338,14 @@ Of 8,000 seeds from 4,040,000,000, four failed.
 | 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](bug-slow-source-prolongs-download.md). |
 | 4040002683 | Not settled | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. Their gateway's link had been capped at 100 kbit/s, and it had not committed the rejects. The checker allows that only if it knows the gateway as unreachable. Why the link was still unusable 3 s after the cap was not traced. |
 | 4040001948 | Not settled | A status request got 380=4 after 1.3 s beside a healthy majority. Its session had 3,600 events in that time, so this is probably the known limit under overload. |
+
+## The failing seeds of 31e1c55e
+
+Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000. The causes in the last three rows are read from the traces.
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 4050000422 | Product, fixed | A download that the seed paced at 1 MiB/s took four healthy sources for [slow](bug-slow-source-prolongs-download.md). The threshold now falls with the pace. |
+| 4050001178 | Not settled | Like 4040001948: a status request got 380=4 after 1.1 s, in which its session had 2,100 events. |
+| 41000096 | Product, known issue | The storage budget restricted a firm, so a resend gap-filled its status answers. |
+| 41003732 | Not settled | Cancel-on-disconnect fired within 3 s of a move's Logout. The only matcher's clock had jumped 40 s ahead, which probably ended the reconnect timeout. |
