@@ -48,7 +48,7 @@ final class FixPort {
     void endDrain() {
         if (isDraining()) {
             socket = openSocket();
-            logons.getScheduler().setDrain(null);
+            logons.endDrain();
         }
     }
 

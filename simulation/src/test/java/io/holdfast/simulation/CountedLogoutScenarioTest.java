@@ -291,9 +291,9 @@ class CountedLogoutScenarioTest {
                         .isEqualTo(3));
     }
 
-    /** 1,000 Rejects exceed the limit of the deferred answers, so the gateway suspends its input. */
+    /** 5,000 Rejects exceed the limit of the deferred answers, so the gateway suspends its input. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 1000})
+    @ValueSource(ints = {1, 1000, 5000})
     void sendsTheRejectsAfterTheResend(int rejectCount) {
         startBlockedResend();
 
@@ -390,6 +390,94 @@ class CountedLogoutScenarioTest {
                 .singleElement()
                 .asString()
                 .contains("|150=0|");
+    }
+
+    @Test
+    void holdsACancelBehindRejectsThatAnOutageDefers() {
+        sendMalformedOrdersInStalledResend(1000);
+
+        assertCancelGetsNotice();
+
+        venue.endFaults();
+        assertThat(venue.waitForMessage("150=4")).contains("|11=CANCEL|");
+        venue.runForMs(2000);
+        assertThat(venue.broker.listMessages("35=3")).hasSize(1000);
+    }
+
+    @Test
+    void holdsACancelBeyondTheLimitOfTheDeferredRejects() {
+        sendMalformedOrdersInStalledResend(5000);
+
+        KnownIssue.expectFailure("pending notices", this::assertCancelGetsNotice);
+    }
+
+    @Test
+    void answersATestRequestWhileAnOutageDefersAReject() {
+        sendMalformedOrdersInStalledResend(1);
+
+        venue.broker.sendMessage("1", "112=PROBE");
+        venue.runForMs(2000);
+
+        assertThat(venue.broker.listMessages("112=PROBE")).hasSize(1);
+        assertThat(venue.broker.listMessages("35=3")).isEmpty();
+        venue.endFaults();
+        venue.waitForMessage("35=3");
+        venue.runForMs(500);
+        assertThat(venue.broker.listMessages("112=PROBE")).hasSize(1);
+    }
+
+    @Test
+    void sendsADeferredRejectOnTheNextConnection() {
+        startBlockedResend();
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.runForMs(100);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+
+        assertThat(recoverFills(BACKUP)).hasSize(BACKLOG_FILL_COUNT);
+
+        KnownIssue.expectFailure(
+                "Rejects",
+                () -> assertThat(venue.broker.listMessages("35=3"))
+                        .as("Rejects")
+                        .hasSize(1));
+    }
+
+    @Test
+    void acceptsTheNextLogonAfterAnUndoneDrainHasCancelledAMove() {
+        venue.pauseMatchers();
+        venue.runForMs(2000);
+        SimulatedOperator.moveSession(venue.simulator, venue.cluster.gateways.getFirst(), "S0", 90);
+        venue.runForMs(100);
+        startDrain();
+        venue.runForMs(100);
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), false, 0);
+        venue.runForMs(100);
+        venue.endFaults();
+        venue.runForMs(11_000);
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+
+        venue.broker.tryLogOn(PRIMARY, venue.broker.getNextSeqNum(), "141=N");
+        venue.runForMs(1000);
+
+        assertThat(venue.broker.listMessages("35=A")).hasSize(1);
+    }
+
+    private void sendMalformedOrdersInStalledResend(int orderCount) {
+        venue.pauseMatchers();
+        venue.runForMs(2000);
+        venue.broker.sendMessage("2", "7=1|16=0");
+        for (int index = 0; index < orderCount; index++) {
+            venue.broker.sendMessage("D", MALFORMED_ORDER);
+        }
+    }
+
+    private void assertCancelGetsNotice() {
+        venue.broker.sendMessage("F", "11=CANCEL|41=X|55=SYM0|54=1");
+        venue.runForMs(2000);
+        assertThat(venue.broker.listMessages("150=6")).as("pending notices").hasSize(1);
     }
 
     /** Returns when the gateway has given up the resend, and the broker has yet to read the end of the stream. */

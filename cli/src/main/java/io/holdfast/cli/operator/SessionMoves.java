@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sessions log on at another gateway. Cancel-on-disconnect waits {@code reconnectTimeoutS} for each. */
@@ -43,8 +44,17 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
                     .toList());
         }
         client.sendCommand(gateway, Requests.createDrainGateway(true, reconnectTimeoutS), "the drain of " + gateway);
-        NodeStatus status =
-                Polling.pollUntil(() -> client.queryNode(gateway), sample -> sample.sessionCount() == 0, DRAIN_TIMEOUT);
+        waitUntilDrained(gateway, () -> client.queryNode(gateway));
+    }
+
+    static void waitUntilDrained(NodeId gateway, Supplier<NodeStatus> queryStatus) {
+        NodeStatus status = Polling.pollUntil(
+                queryStatus, sample -> sample.sessionCount() == 0 || !sample.isDraining(), DRAIN_TIMEOUT);
+        if (status.state() != null && !status.isDraining()) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    gateway + " is no longer draining: the drain was undone, or the gateway has restarted");
+        }
         if (status.sessionCount() > 0 || status.state() == null) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,

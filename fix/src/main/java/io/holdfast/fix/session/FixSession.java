@@ -284,6 +284,13 @@ public final class FixSession {
         deferredAnswers.sendAllIfDue();
     }
 
+    /** Lets the answers to TestRequests pass the deferred Rejects, whose resend an outage can stall indefinitely. */
+    public void sendDeferredHeartbeats() {
+        if (state == State.ACTIVE) {
+            deferredAnswers.sendHeartbeats();
+        }
+    }
+
     private void sendLogout() {
         deferredAnswers.sendAll();
         if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {

@@ -136,6 +136,12 @@ public final class LogonService {
         return scheduler.getDrain() != null;
     }
 
+    /** Cancels the pending moves, and accepts every session's next Logon. */
+    public void endDrain() {
+        scheduler.setDrain(null);
+        movedEntries.clear();
+    }
+
     /** Logs every session out at once, and refuses the Logons in progress. */
     public void stopSessions(String logoutText) {
         SessionMove drain = scheduler.getDrain();

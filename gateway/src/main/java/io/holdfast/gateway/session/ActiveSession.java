@@ -368,6 +368,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         } else if (client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.recordOutage(client.getLeaderlessNs() >= MIN_OUTAGE_NS || client.getStallNs() >= MAX_ELECTION_NS);
         }
+        if (client.getStallNs() >= MAX_ELECTION_NS) {
+            protocol.sendDeferredHeartbeats();
+        }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         if (protocol.canAcceptMessage() && !logonGate.isClosed() && !socket.isInputSuspended()) {
             awaitsFirstInput &= nowNs - replyTimeNs < RESEND_REQUEST_TIMEOUT_NS;
