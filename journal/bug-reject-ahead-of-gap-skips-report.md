@@ -17,4 +17,4 @@ ResendRequest. A Reject of that message is not deferred. This was not reproduced
 `CountedLogoutScenarioTest`.
 
 **Cost.** A Reject is as late as the resend, and is lost, like any session message, if the connection ends first. With 256 deferred answers, the gateway reads no more from
-that session until the resend ends.
+that session until the resend ends. That bound [was raised later](bug-deferred-rejects-block-cancel.md).

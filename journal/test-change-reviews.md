@@ -175,3 +175,11 @@ The model that changed the storage budget accepted the set-up of `AuditAfterTake
 | `StorageBudgetTest` bounds its status flood by a count in place of 60 s (73a93f98) | Accepted from the diff. The batches and every assertion on a response are the same, and each response keeps its timeout. Only the bound on the flood's total time is gone, which measured the machine. A venue that never restricts the firm still fails. |
 | Two expected failures of `CountedLogoutScenarioTest` became checks (f3bfdf94) | Accepted: their assertions are unchanged. |
 | Two expected failures of the wait for cancels became checks, and a later cancel is the new expected failure (1e3efc6b) | Accepted from the diff. The scenario that now passes keeps its workload and assertion, and the tracker's test asserts more. |
+
+## Changes of f549e684
+
+| change in `CountedLogoutScenarioTest` | verdict of a model that did not write it |
+| --- | --- |
+| The expected failure of `sendsNoLogoutAheadOfTheResendOfAFailedConnection` became a check | Accepted: the same scenario, 300 ms and assertion, now also for a disabled session. |
+| The expected failure of `executesARequestThatCrossesTheEndOfADrainInALongResend` became a check | Accepted: its set-up moved unchanged into `drainInLongResend`, and it still requires one resting order after 1 s. |
+| The `takeWhile` left `countFillsBeforeLogout` | Accepted: it moved into `countFillsBefore`, which is called with `35=5`, so the predicate is the same. |
