@@ -31,6 +31,14 @@ The same runs at 1d00a627:
 | Leader pauses | 164 | 313,680 reports had a TransactTime that was 12.26 s from the brokers' clock. No cause was found in the product; a step of the machine's clock would explain it, but none was observed. A run at e794eaca had no violation, and a worst wait of 361 ms at a load average of 60. |
 | Every matcher paused for 4 s | | No violation; 383,455 BusinessMessageRejects and 258,962 pending notices. The rejects ended 1.24 s after the outage. |
 
+The same runs at 2ffc0509, without a violation or a logout. The rejects ended 4.49 s after the outage.
+
+| faults | worst wait, ms | BusinessMessageRejects | pending notices |
+| --- | --- | --- | --- |
+| Two leader kills | 43 | 0 | 0 |
+| Nine leader pauses | 26 | 0 | 0 |
+| Every matcher paused for 4 s | 7,700 | 702,932 | 372,356 |
+
 ## Tests that failed once on an overloaded machine
 
 The first two were [examined later](intermittent-tests.md).

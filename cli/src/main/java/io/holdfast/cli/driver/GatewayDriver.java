@@ -71,6 +71,8 @@ final class GatewayDriver implements Agent, ClusterListener {
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
         records.doWork(nowNs);
+        // The leader would otherwise wait for held cancels for ever after a stall, and grant no window for requests.
+        client.setMayHaveCancels(/* mayHaveCancels= */ false, /* hasSettlingSessions= */ false);
         workCount += client.doWork(nowNs);
         subscribeSessions();
         transport.flushLinks();

@@ -96,6 +96,14 @@ class BenchTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void placesMoreOrdersThanOneWindowWithoutGateways(@TempDir Path directory) {
+        CommandRun run =
+                SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1 --resting 100000", directory);
+
+        assertThat(run.assertExitCode(0)).contains("matcher-rate.resting_orders ");
+    }
+
     /** An offered load needs a generator lag of at most 10 ms, which is a speed target for the machine. */
     private static void assertValidExceptForOfferedLoad(CommandRun run) {
         assertThat(run.output().lines())
