@@ -8,6 +8,6 @@
 
 **Fix:** It exits with 4 and names `drain-gateway --undo`. It still exits with 0 while trading is halted or suspended, where sessions are served.
 
-**Test:** `RunningClusterTest.failsLocalUpWhileEveryGatewayIsDrained`, on real processes.
+**Test:** `RunningClusterTest.failsLocalUpWhileEveryGatewayIsDrained`, on real processes. `ForcedRecoveryTest.failsLocalUpWhileOrdersAreSuspended` is expected to fail.
 
 **Cost:** None.

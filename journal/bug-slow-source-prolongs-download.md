@@ -10,7 +10,7 @@ chose a follower whose output was limited to 300 kB/s for a snapshot of 119 MB, 
 **Fix.** A source that has sent less than 16 MiB when the download has waited 2 s for it is replaced. So little progress is lost that
 [a stall still restarts no long download](bug-stall-restarts-download.md). The same real matcher served after 8 s, and both seeds pass.
 
-**What remains.** A source that slows down after its first 16 MiB is kept. Stopping it makes the matcher ask the next.
+**What remains.** A source that slows down after its first 16 MiB is kept. Stopping it makes the matcher ask the next. `replacesASourceThatSlowsDownLateInADownload` is the expected failure.
 
 **Test.** `replacesTheSlowSourceOfADownload` and `finishesADownloadAlthoughEverySourceIsSlow` of `FaultyMinorityScenarioTest`. In the first, the matcher serves after 3 s, and without the fix after 12 s.
 

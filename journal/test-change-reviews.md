@@ -183,3 +183,8 @@ The model that changed the storage budget accepted the set-up of `AuditAfterTake
 | The expected failure of `sendsNoLogoutAheadOfTheResendOfAFailedConnection` became a check | Accepted: the same scenario, 300 ms and assertion, now also for a disabled session. |
 | The expected failure of `executesARequestThatCrossesTheEndOfADrainInALongResend` became a check | Accepted: its set-up moved unchanged into `drainInLongResend`, and it still requires one resting order after 1 s. |
 | The `takeWhile` left `countFillsBeforeLogout` | Accepted: it moved into `countFillsBefore`, which is called with `35=5`, so the predicate is the same. |
+
+## The other removed lines after b78f5463
+
+A model that did not write them read those of `ArchivedNumbersTest`, `Transcript`, `OrderTrackerTest`, `GatewayPartitionScenarioTest`, `OverdueCancelScenarioTest` and
+`StorageLimitScenarioTest`. They follow a changed signature or move set-up into a method, and remove no assertion. `state-layouts.txt` only gains columns and a region of version 4.

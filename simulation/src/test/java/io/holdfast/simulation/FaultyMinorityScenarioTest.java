@@ -26,6 +26,7 @@ import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,27 @@ class FaultyMinorityScenarioTest {
     @Test
     void finishesADownloadAlthoughEverySourceIsSlow() {
         runDownloadOverSlowLinks(60 * SECOND_NS, 2_000_000, 0, 1);
+    }
+
+    @Test
+    void replacesASourceThatSlowsDownLateInADownload() {
+        createSimulation(3, 10, 1000);
+        MatcherMember matcher = simulation.cluster.matchers.get(2);
+        AtomicBoolean isServingInTime = new AtomicBoolean();
+
+        runFaults(() -> {
+            matcher.node.kill();
+            simulation.simulator.runFor(3 * FAULT_INTERVAL_NS + 3 * SECOND_NS);
+            matcher.startIfStopped();
+            simulation.simulator.runFor(2 * SECOND_NS);
+            network.setLinkConditions(getNode(1), matcher.node, LinkConditions.IDEAL.withBitsPerSecond(200_000));
+            simulation.simulator.runFor(8 * SECOND_NS);
+            isServingInTime.set(matcher.isServing());
+        });
+
+        KnownIssue.expectFailure(
+                "serves in time",
+                () -> assertThat(isServingInTime).as("serves in time").isTrue());
     }
 
     private void createSimulation(int matcherCount, int failureTimeoutMs) {

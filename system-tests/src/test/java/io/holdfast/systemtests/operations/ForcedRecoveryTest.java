@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.Polling;
+import io.holdfast.cli.local.Launcher;
 import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,23 @@ class ForcedRecoveryTest {
             try (FixClient broker = cluster.logOnNewSession(0)) {
                 broker.expectResponse(formatBuy("A", "SYM0000", 10, "5"), "150=8|103=2");
             }
+        }
+    }
+
+    @Test
+    void failsLocalUpWhileOrdersAreSuspended() {
+        try (TestCluster cluster = TestCluster.startCluster(1, 1, "")) {
+            cluster.getNodes().stopNode(NodeId.ofGateway(0));
+            runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+            cluster.startAllNodes();
+            String directoryOption =
+                    "--dir=" + cluster.getNodes().getClusterFile().path().getParent();
+
+            CommandRun run =
+                    CommandRun.runProcess(Launcher.createDetachedProcess(List.of("local", "up", directoryOption)));
+
+            KnownIssue.expectFailure(
+                    "Ready.", () -> assertThat(run.exitCode()).as(run.output()).isEqualTo(CommandException.REFUSED));
         }
     }
 }
