@@ -26,9 +26,12 @@ final class DeviceFaults {
 
     void slowDownDisk(ClusterMember member, long durationNs) {
         long latencyNs = random.nextLong(random.nextBoolean() ? 20 * MILLISECOND_NS : 500 * MILLISECOND_NS);
-        timeline.markFault(member, durationNs + latencyNs);
+        timeline.markFault(member, 0);
         member.faults.recordNodeFault(durationNs + latencyNs);
         member.node.getDisk().setExtraLatencyNs(latencyNs);
+        if (member instanceof GatewayMember gateway) {
+            timeline.markOutagesWithoutMajority(gateway, durationNs + latencyNs, () -> !timeline.hasEnded());
+        }
         timeline.scheduleRepair(durationNs, () -> member.node.getDisk().setExtraLatencyNs(0));
     }
 
@@ -53,7 +56,7 @@ final class DeviceFaults {
         };
         faults.hangOperations(drawPathPrefix(member, operations), operations);
         if (member instanceof GatewayMember gateway) {
-            timeline.markOutagesWithoutMajority(gateway, durationNs);
+            timeline.markOutagesWithoutMajority(gateway, durationNs, faults::isAnyActive);
         }
         timeline.scheduleRepair(durationNs, faults::releaseOperations);
     }
@@ -71,7 +74,7 @@ final class DeviceFaults {
         if (member instanceof GatewayMember gateway) {
             gateway.onDeviceFault(List.of(StoredData.RECORDS, StoredData.HELD_REQUESTS));
             if (failureCount == DiskFaults.PERSISTENT) {
-                timeline.markOutagesWithoutMajority(gateway, durationNs);
+                timeline.markOutagesWithoutMajority(gateway, durationNs, faults::isAnyActive);
             }
         }
         timeline.scheduleRepair(random.nextLong(Math.min(durationNs + 1, SECOND_NS)), member::startIfStopped);

@@ -199,7 +199,7 @@ final class DiskDamage {
     private boolean canRestoreGateway(GatewayMember gateway) {
         Backup backup = backups.get(gateway);
         SimulatedDisk disk = gateway.node.getDisk();
-        if (backup == null || gateway.hasRunWithoutDisk()) {
+        if (backup == null) {
             return false;
         }
         boolean hasCommittedLaterMark = committedMarks.getOrDefault(gateway, 0L) > backup.journalMark();

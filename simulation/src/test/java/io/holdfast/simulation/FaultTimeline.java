@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Stops and pauses nodes, and schedules the repair of every fault for the end of the faults at the latest. */
@@ -35,8 +36,8 @@ final class FaultTimeline {
     }
 
     /** A gateway that can neither write nor commit must send nothing, because a restart would reuse the MsgSeqNums. */
-    void markOutagesWithoutMajority(GatewayMember gateway, long durationNs) {
-        if (durationNs <= 0 || !gateway.node.getDisk().getFaults().isAnyActive()) {
+    void markOutagesWithoutMajority(GatewayMember gateway, long durationNs, BooleanSupplier isDiskFaulty) {
+        if (durationNs <= 0 || !isDiskFaulty.getAsBoolean()) {
             return;
         }
         boolean canCommit = gateway.hasState(NodeState.READY)
@@ -48,7 +49,9 @@ final class FaultTimeline {
         if (!canCommit) {
             markFault(gateway, POLL_INTERVAL_NS);
         }
-        simulator.schedule(POLL_INTERVAL_NS, () -> markOutagesWithoutMajority(gateway, durationNs - POLL_INTERVAL_NS));
+        simulator.schedule(
+                POLL_INTERVAL_NS,
+                () -> markOutagesWithoutMajority(gateway, durationNs - POLL_INTERVAL_NS, isDiskFaulty));
     }
 
     void stopMember(ClusterMember member, Consumer<SimulatedNode> stopAction, long durationNs) {

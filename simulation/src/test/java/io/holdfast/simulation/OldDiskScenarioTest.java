@@ -10,6 +10,7 @@ import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -150,6 +151,25 @@ class OldDiskScenarioTest {
         leader.node.getDisk().restoreImage(volume);
         leader.startIfStopped();
         waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+    }
+
+    /** No disk is old, but the matchers cannot tell this from {@link #waitsForUnmountedVolumeThatHoldsOnlyCopy}. */
+    @Test
+    void resumesWithoutAnOperatorAfterAPowerLossThatDestroysOneDisk() {
+        sendOrder();
+        matchers.forEach(matcher -> matcher.node.powerOff());
+        network.healAll();
+        leader.node.getDisk().wipe();
+        restartGateway();
+        matchers.forEach(MatcherMember::startIfStopped);
+
+        boolean isReady = simulator.runUntil(() -> gateway.hasState(NodeState.READY), 20 * SECOND_NS);
+
+        matchers.forEach(matcher -> matcher.node.execute(() -> matcher.getLog().confirmDisk()));
+        waitUntil(() -> lagging.getGauge("resting_orders") == 1 && gateway.hasState(NodeState.READY));
+        KnownIssue.expectFailure(
+                "ready before confirm-disks",
+                () -> assertThat(isReady).as("ready before confirm-disks").isTrue());
     }
 
     @Test

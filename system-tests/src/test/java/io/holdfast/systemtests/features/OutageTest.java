@@ -134,6 +134,11 @@ class OutageTest {
             ReceivedMessage resent =
                     broker.expectResponse("35=2|7=" + notice.getSeqNum() + "|16=" + notice.getSeqNum(), "43=Y");
             assertThat(resent.getContent()).isEqualTo(notice.getContent());
+
+            // Every node is up, so the refused ClOrdID must lead to its order at the backup too.
+            broker.logOut();
+            broker.logOn(cluster.getFixAddress(1));
+            broker.expectResponse(formatCancel("B3", "B2", symbol), "150=4|11=B3|41=B");
         }
     }
 
