@@ -22,5 +22,8 @@ started from 10 ms. The seed's leader handed over after 0.38 s, and the seed and
 a gateway's own slow link exhausts its window, and with the change the venue accepted no order again. The mechanism was not traced.
 One pair of runs on real processes showed nothing, because the machine's load average was 90 and both builds were overloaded.
 
+A second model considered applying 10 ms to a lasting excess, and did not build it. The default is 40 ms or more on a machine with no more
+cores than nodes, where every member waits for the CPU. So it would change how often such a cluster replaces its leader under default settings.
+
 **Test.** `FaultyMinorityScenarioTest.replacesLeaderWhoseStallsExhaustTheWindowUnderALongFailureTimeout` is expected to fail: with a timeout of 200 ms, a leader
 that runs for 2 ms in 102 causes about 1,100 pending notices. The same scenario passes with 10 ms.

@@ -166,7 +166,7 @@ No sentence covers these. Each limits the faults under which a promise can hold.
 | --- | --- | --- | --- |
 | A gap-filled request with a notice has no outcome | Its gateway lost its disk, and so did every node that had to have a copy | No record of it exists. | |
 | A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It goes on without its journal. | |
-| No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. | 15146 |
+| No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. [Since removed](test-change-reviews.md#the-last-seven-items). | 15146 |
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
 | Received messages are gap-filled, and the numbering of a session with a lease of events is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. [Undelivered ones are not](sequence-numbers.md#undelivered-local-messages). | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |
@@ -336,16 +336,16 @@ Of 8,000 seeds from 4,040,000,000, four failed.
 | seed | fault of | cause |
 | --- | --- | --- |
 | 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](bug-slow-source-prolongs-download.md). |
-| 4040002683 | Not settled | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. Their gateway's link had been capped at 100 kbit/s, and it had not committed the rejects. The checker allows that only if it knows the gateway as unreachable. Why the link was still unusable 3 s after the cap was not traced. |
-| 4040001948 | Not settled | A status request got 380=4 after 1.3 s beside a healthy majority. Its session had 3,600 events in that time, so this is probably the known limit under overload. |
+| 4040002683 | Checker, unchanged | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. A cap of 100 kbit/s ended at 3.2 s, but the simulator keeps the arrival times of queued packets: a print showed the gateway's uplink busy until 8.1 s. So its rejects were uncommitted at the Logon at 6.2 s, and a resent order "that the cluster never saw, is refused". The checker does not count a slowdown as a partition. It stays that strict, since this was one seed in 24,000. The seed passes on 65b6b370. |
+| 4040001948 | Product, known issue | [Overload by the audit's status requests](bug-overload-refuses-status-requests.md). |
 
 ## The failing seeds of 31e1c55e
 
-Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000. The causes in the last three rows are read from the traces.
+Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000. The cause of 41000096 is read from its trace.
 
 | seed | fault of | cause |
 | --- | --- | --- |
 | 4050000422 | Product, fixed | A download that the seed paced at 1 MiB/s took four healthy sources for [slow](bug-slow-source-prolongs-download.md). The threshold now falls with the pace. |
-| 4050001178 | Not settled | Like 4040001948: a status request got 380=4 after 1.1 s, in which its session had 2,100 events. |
+| 4050001178 | Product, known issue | [The same overload](bug-overload-refuses-status-requests.md) as in 4040001948. |
 | 41000096 | Product, known issue | The storage budget restricted a firm, so a resend gap-filled its status answers. |
-| 41003732 | Not settled | Cancel-on-disconnect fired within 3 s of a move's Logout. The only matcher's clock had jumped 40 s ahead, which probably ended the reconnect timeout. |
+| 41003732 | Product, known issue | [A clock step ended the reconnect timeout](bug-clock-step-ends-reconnect-timeout.md). |

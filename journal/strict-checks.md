@@ -73,6 +73,8 @@ No seed of `bin/test` failed on these narrowings.
 
 ## What is neither undone nor allowed
 
+A later review [settled each of these](test-change-reviews.md#the-last-seven-items).
+
 | item | why not |
 | --- | --- |
 | Change 1 | Still not rerun. The check is one of response times at 25,000 requests/s, and the only machine had a load average of 45 to 110 on 32 cores. The known issues on storage budgets and the fair share predict late responses. |

@@ -142,7 +142,7 @@ and that of `DamageScenarioTest`. It ran only [new seeds](simulation.md#the-fail
 ### The 12 changes and 19 exceptions
 
 The same model compared [their list](strict-checks.md) with the interface. It also searched the code for changes 2, 3, 5 to 8, 10 and 12,
-and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says. These are neither undone nor allowed by the interface:
+and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says. These were neither undone nor allowed by the interface, and are [now settled](#the-last-seven-items):
 
 | item | what remains |
 | --- | --- |
@@ -152,6 +152,25 @@ and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says
 | Exception 7 | A real run calls every gateway that a session left unreachable. |
 | Exception 11 | Narrowed only in seeds. In a real run, every session that delays itself has no time limit. |
 | Exception 12 | No time limit while the session's own gateway is paused or on a slow disk. The README states that, and the interface does not. |
+
+### The last seven items
+
+A model that wrote none of them settled each. Only exception 11 is allowed as it stands. The others are undone, or have their strict form as a test.
+
+| item | result |
+| --- | --- |
+| Change 1 | Undone. The original run was repeated once on real processes of 65b6b370: three matchers, 450 MiB, eight sessions of two firms, 25,000 requests/s for 45 s. The firms were restricted for about the last 22 s, and got 294,352 BusinessMessageRejects. The load was offered, the longest wait for an answer was 79 ms, and no response took 2 s. The only violation was REPORT_GAP_FILLED, 800 times: the known issue of unstored answers, for which `resendsEveryAnswerOfARestrictedFirm` is expected to fail. |
+| Change 3 | Partly undone: an image is now also restored while the gateway runs without its journal. The interface allows a start on "current, old or nothing", so the other exclusion stays a known issue. `OutageImageScenarioTest` already has its strict form as two expected failures. |
+| Change 12, exception 17 | Not allowed by "once a majority is back". It is now a known issue, and `resumesWithoutAnOperatorAfterAPowerLossThatDestroysOneDisk` is expected to fail. |
+| Exception 7 | The excuse is allowed where "the only record of that refusal is on a node that is down or cut off". `holdfast load` cannot observe that, so it still excuses any move. The seeds and `ClOrdIdChainScenarioTest` check the strict form, and `OutageTest` now does so on real processes. It passes, so there is no known issue. |
+| Exception 11 | Allowed: for "a broker that stops reading", the interface promises a disconnect and that "a resend recovers everything". The time at which such a broker reads a response is its own choice. Only the slow readers and non-readers are excused. |
+| Exception 12 | Partly undone: a slow disk now excuses a late response only while its gateway has no majority. With no excuse at all, seed 1902 of 2,400 failed, at 2,001 ms. The rest is not allowed by "every request still gets a response within 2 s". It is now a known issue, and `ResponseTimeoutScenarioTest` has expected failures for a slow disk, a hung disk and a pause. A gateway that is cut off from its brokers has no test: no response can reach them. |
+| The narrowing of 11 and 12 (cad8dc7c) | Accepted. `readsSlowly` implies the earlier condition, older recordings keep their meaning, and a hung disk's marks begin within the earlier interval. |
+
+With the two narrowings, 3,000 seeds passed whose overlapping faults were only gateway disk faults, images, kills, partitions and outages.
+
+The same model read the test changes of the fixes to `audit`'s doubts and close times, and accepted them. `AuditAfterTakeoverTest` compares the same rows,
+and requires exit code 1 with one named doubt. Three expected failures became checks, and `RecordsPropertyTest` also compares the Account.
 
 ## Changes after 2ee9992b
 
@@ -167,7 +186,7 @@ A model that wrote none of these changes read them.
 | `ResenderTest.endsWhenTheSessionIsDisabled` expects no Logout (f6debbf8) | Accepted: it still requires the disconnect, and forbids any message. The interface promises no Logout there. |
 | `AuditAfterResetTest` numbers its fill with an accepted Logon (a1ea9e86); expected failures in `SequenceRepairScenarioTest` became checks | Accepted from the first one's diff and the second one's removed lines: no assertion on the audit changed. |
 
-The narrowing of exceptions 11 and 12 only removes excuses, and has had no second reader.
+The narrowing of exceptions 11 and 12 only removes excuses. A second reader [accepted it](#the-last-seven-items).
 The model that changed the storage budget accepted the set-up of `AuditAfterTakeoverTest`, the assertion that replaced an expected failure in `ReportRetentionTest`, the replacement in `StorageBudgetTest` and the two corrections of checkers (8d915e08, 290a77ce).
 
 | change | verdict of a model that did not write it |
