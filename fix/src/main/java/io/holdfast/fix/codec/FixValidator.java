@@ -36,6 +36,11 @@ public final class FixValidator {
         return enumeration == null || enumeration.hasListedValues(value, 0, length);
     }
 
+    /** Tells whether leading zeros in the value of {@code tag} have no meaning. */
+    public static boolean isIntegerTag(int tag) {
+        return Dictionary.isStandardTag(tag) && Dictionary.INSTANCE.getType(tag) == FieldType.INTEGER;
+    }
+
     /** Returns the tags of the standard that belong to neither the header nor the trailer. */
     public static BitSet createStandardBodyTags() {
         BitSet tags = new BitSet();

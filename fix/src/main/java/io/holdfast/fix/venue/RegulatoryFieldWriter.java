@@ -1,5 +1,6 @@
 package io.holdfast.fix.venue;
 
+import io.holdfast.fix.codec.FixValidator;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
@@ -138,9 +139,12 @@ public final class RegulatoryFieldWriter {
         for (members.rewindCursor(); members.moveToNextEntry(); ) {
             if (members.getTag() == Tags.PARTY_ID) {
                 partyId.wrapText(members.value);
-            } else if (members.getTag() == Tags.PARTY_ROLE && members.value.getChar() == role) {
-                partyId.writeOptional(writer, tag);
-                return;
+            } else if (members.getTag() == Tags.PARTY_ROLE) {
+                members.value.skipLeadingZeros();
+                if (members.value.getChar() == role) {
+                    partyId.writeOptional(writer, tag);
+                    return;
+                }
             }
         }
     }
@@ -154,8 +158,13 @@ public final class RegulatoryFieldWriter {
     }
 
     private void writeEntry(FixWriter writer, StoredAttributes entries, FixVersion version) {
-        if (entries.value.isListedValue(entries.getTag(), version, scratch)) {
-            entries.value.writeOptional(writer, entries.getTag());
+        int tag = entries.getTag();
+        if (FixValidator.isIntegerTag(tag)) {
+            // A stock dictionary compares an enumerated number as text.
+            entries.value.skipLeadingZeros();
+        }
+        if (entries.value.isListedValue(tag, version, scratch)) {
+            entries.value.writeOptional(writer, tag);
         }
     }
 }

@@ -22,7 +22,16 @@ final class StoredText {
     }
 
     void wrapText(StoredText other) {
-        wrapField(other.buffer, other.offset - 1);
+        buffer = other.buffer;
+        offset = other.offset;
+        length = other.length;
+    }
+
+    void skipLeadingZeros() {
+        while (length > 1 && buffer.getByte(offset) == '0') {
+            offset++;
+            length--;
+        }
     }
 
     boolean isEmpty() {

@@ -44,6 +44,13 @@ class RegulatoryFieldsTest {
     }
 
     @Test
+    void reportHasEnumeratedNumbersWithoutTheirLeadingZeros() {
+        String parties = "453=1|448=007|452=03|802=1|523=01|803=002|";
+        assertThat(echoFields(parties, FixVersion.FIX_4_4)).contains("|453=1|448=007|452=3|802=1|523=01|803=2|");
+        assertThat(echoFields(parties, FixVersion.FIX_4_2)).contains("|109=007|");
+    }
+
+    @Test
     void everyValueOfEveryVersionPassesTheDictionaryOfEveryVersion() throws Exception {
         translator = new RequestTranslator(() -> ClusterVersion.LATEST, ALL_TAGS);
         for (FixVersion version : Frames.VERSIONS) {
