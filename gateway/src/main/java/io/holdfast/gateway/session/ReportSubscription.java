@@ -7,6 +7,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's report stream. The matchers store every report, so pausing the stream is all the buffering needed. A
@@ -15,15 +16,23 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ReportSubscription {
     private static final int NO_LEADER = -1;
 
+    /** Longer than most elections. The replicas then take turns of this length, because one may lag or drop the stream. */
+    private static final long REPLICA_INTERVAL_NS = 250_000_000L;
+
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);
     private final SubscribeEncoder encoder = new SubscribeEncoder();
+    private final ClusterClient client;
     private final Recipient recipient;
 
     private boolean open;
+    private boolean wasPaused;
     private int informedLeaderNumber = NO_LEADER;
+    private @Nullable Link replicaLink;
+    private long replicaIntervalIndex;
 
     ReportSubscription(ClusterClient client, int sessionId, int sessionEpoch) {
+        this.client = client;
         recipient = client.getRecipient();
         encoder.wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .sessionId(sessionId)
@@ -42,18 +51,44 @@ final class ReportSubscription {
 
     void close() {
         open = false;
+        wasPaused = true;
         informedLeaderNumber = NO_LEADER;
         informLeader(0);
     }
 
     /** Tells the current leader where the stream stands, unless it has been told. */
     void informLeader(long nextReportIndex) {
+        updateReplicaStream(nextReportIndex);
         Link leaderLink = recipient.getLink();
-        if (leaderLink != null && informedLeaderNumber != recipient.getNumber()) {
-            encoder.nextReportIndex(open ? nextReportIndex : 0);
-            if (leaderLink.offer(buffer, 0, buffer.capacity())) {
-                informedLeaderNumber = recipient.getNumber();
+        if (leaderLink != null
+                && informedLeaderNumber != recipient.getNumber()
+                && trySubscribe(leaderLink, open ? nextReportIndex : 0)) {
+            informedLeaderNumber = recipient.getNumber();
+        }
+    }
+
+    /** A request that was committed during a pause gets no notice, so in an outage its report must come from any replica. */
+    private void updateReplicaStream(long nextReportIndex) {
+        long intervalIndex = open && wasPaused ? client.getLeaderlessNs() / REPLICA_INTERVAL_NS : 0;
+        if (replicaLink != null
+                && intervalIndex != replicaIntervalIndex
+                && (!replicaLink.isOpen() || trySubscribe(replicaLink, 0))) {
+            replicaLink = null;
+            // That replica may have become the leader.
+            informedLeaderNumber = NO_LEADER;
+        }
+        if (replicaLink == null && intervalIndex > 0) {
+            Link link = client.selectReplica(_ -> false);
+            if (link != null && trySubscribe(link, nextReportIndex)) {
+                replicaLink = link;
+                replicaIntervalIndex = intervalIndex;
             }
         }
+    }
+
+    /** A {@code nextReportIndex} of 0 ends the stream. */
+    private boolean trySubscribe(Link link, long nextReportIndex) {
+        encoder.nextReportIndex(nextReportIndex);
+        return link.offer(buffer, 0, buffer.capacity());
     }
 }
