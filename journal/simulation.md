@@ -349,3 +349,12 @@ Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000
 | 4050001178 | Product, known issue | [The same overload](bug-overload-refuses-status-requests.md) as in 4040001948. |
 | 41000096 | Product, known issue | The storage budget restricted a firm, so a resend gap-filled its status answers. |
 | 41003732 | Product, known issue | [A clock step ended the reconnect timeout](bug-clock-step-ends-reconnect-timeout.md). |
+
+## The failing seeds of b68e3de0
+
+One of 4,000 seeds from 42,000,000 failed. The second seed is from another run.
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 42000399 | Product, known issue | A cancel that named a refused order got no notice in an outage. A print showed that the gateway was still loading the session's orders, as in 30000800. |
+| 5020000542 | Product, known issue | The only matcher's disk was full, so the storage budget restricted the firm from 4.5 to 5.5 s. The audit's last 148 status answers in that time were not stored, and a resend gap-filled them, as in 41000096. |
