@@ -33,8 +33,8 @@ The second test's links have 300 kbit/s. Its failures were waits of over 30 s, a
 `appliesACancelBehindAGrowingBacklogFirst`, whose expected failure now needs a later cancel. On real processes with proxies, 4 of 4 rounds had fills
 before the fix, 4 to 62 each. After it, 3 of 12 rounds had one fill each.
 
-**Still open.** A surviving link also delivers the leader's outdated statuses, which grant a window, and the leader applies whatever it receives.
-That probably explains those fills. `appliesAHeldCancelFirstAlthoughAnOutdatedStatusGrantsAWindow` is expected to fail. No fix has been tried.
+Those fills probably came from [the leader's outdated statuses](bug-outdated-status-grants-window.md). The fills at 300 kbit/s are
+[still open](bug-retransmissions-end-the-wait-for-cancels.md).
 
 **Cost.** After an outage, orders resume up to 0.1 s later, and up to 3 s later if a gateway is heard but hears no matcher. A gateway that
 saturates its links kept the venue waiting for 7 to 29 s on those seeds, where this bug had often ended the wait within a second. The handovers remain.

@@ -14,8 +14,5 @@ That time starts again after an outage, so that a stall of a disk that all nodes
 
 **Cost:** Brokers that are still connected to such a gateway have their orders cancelled too, as at a cut-off one.
 
-**What remains:** A model that tested this fix saw new orders resume 0.1 s before the ClientLost in 2 of 6 outages that ended with a restart of matchers, and
-the absent broker's order traded. That is the known issue of a gateway that commits nothing for 3 s. Waiting for its ClientLost was not tried.
-
-The same model found that a disk which hangs while the journal is read back still prevents cancel-on-disconnect. The gateway hears the leader and stays `ready`, and
-the closing record waits behind the unread entries. No fix was tried. `cancelsOrdersIfReadingTheJournalHangs` is the expected failure.
+**Later finds:** New orders could [resume before the ClientLost](bug-orders-precede-client-lost.md), and
+[a hung read of the journal](bug-hung-journal-read-prevents-cancel.md) still prevented it.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +75,7 @@ class GatewayPartitionScenarioTest {
         }
         venue.simulator.schedule(100 * MILLISECOND_NS, network::healAll);
 
-        KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
+        assertNoSellTrades();
     }
 
     private void assertNoSellTrades() {

@@ -23,6 +23,8 @@ class OverdueCancelScenarioTest {
     private Runnable repairAction = () -> {};
     private IntConsumer stepAction = _ -> {};
     private SessionVenue venue;
+    private long seed = 1;
+    private int maxSellCount = 3000;
     private LinkConditions primaryLink = LinkConditions.IDEAL.withDelayNs(5 * MILLISECOND_NS);
 
     @ParameterizedTest
@@ -61,7 +63,7 @@ class OverdueCancelScenarioTest {
     }
 
     private void startOutage(SessionVenue.Policy policy, boolean areMatchersPaused) {
-        venue = new SessionVenue(policy);
+        venue = new SessionVenue(policy, seed);
         venue.getSeller().logOn(true);
         venue.runForMs(100);
         for (MatcherMember matcher : venue.cluster.matchers) {
@@ -79,7 +81,7 @@ class OverdueCancelScenarioTest {
         venue.runForMs(4000);
         for (int index = 0;
                 index < 300
-                        || (index < 3000
+                        || (index < maxSellCount
                                 && venue.getSeller().listMessages("150=0").isEmpty());
                 index++) {
             stepAction.accept(index);
@@ -99,8 +101,24 @@ class OverdueCancelScenarioTest {
 
     @Test
     void appliesADisconnectBehindABacklogOfMoreThanASecondFirst() {
+        assertDisconnectPrecedesSells(/* bitsPerSecond= */ 300_000);
+    }
+
+    /** Each handover queues the uncommitted records again. Most seeds fail, depending on the order of the leaders. */
+    @Test
+    void appliesADisconnectBehindRetransmittedBatchesFirst() {
+        maxSellCount = 9000;
+
+        KnownIssue.expectFailure("the fills", () -> {
+            for (seed = 1; seed <= 12; seed++) {
+                assertDisconnectPrecedesSells(/* bitsPerSecond= */ 200_000);
+            }
+        });
+    }
+
+    private void assertDisconnectPrecedesSells(long bitsPerSecond) {
         startOutage(SessionVenue.Policy.CANCEL_ON_DISCONNECT, /* areMatchersPaused= */ false);
-        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(300_000);
+        primaryLink = LinkConditions.IDEAL.withBitsPerSecond(bitsPerSecond);
         for (int index = 0; index < 5000; index++) {
             venue.broker.sendMessage("H", "11=X|55=SYM0|54=1");
         }

@@ -3,10 +3,9 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.DiskOperation;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
-/** A gateway goes on sending statuses, but receives nothing from the matchers, so it cannot commit a disconnect. */
+/** A gateway goes on sending statuses, but cannot read from the matchers or its journal, so it cannot commit a disconnect. */
 class UnresponsiveGatewayScenarioTest {
     private final SessionVenue venue = new SessionVenue(SessionVenue.Policy.CANCEL_ON_DISCONNECT);
 
@@ -53,7 +52,43 @@ class UnresponsiveGatewayScenarioTest {
         fillJournalInOutage();
         venue.primary.getDisk().getFaults().hangOperations("", DiskOperation.READ);
 
-        KnownIssue.expectFailure("resting orders", this::assertCancelsAfterOutage);
+        assertCancelsAfterOutage();
+    }
+
+    @Test
+    void keepsOrdersIfReadingTheJournalStallsForLessThanTheTimeout() {
+        fillJournalInOutage();
+        venue.primary.getDisk().getFaults().hangOperations("", DiskOperation.READ);
+        venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
+        venue.runForMs(2500);
+
+        venue.primary.getDisk().getFaults().releaseOperations();
+        venue.runForMs(5000);
+
+        assertThat(countRestingOrders()).isOne();
+    }
+
+    @Test
+    void cancelsOrdersBeforeTradingResumesIfALaterReadOfTheJournalHangs() {
+        venue.getSeller().logOn(true);
+        venue.runForMs(100);
+        fillJournalInOutage();
+        venue.broker.disconnect();
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        long backlogBytes = gateway.getGauge("gateway_uncommitted_record_bytes");
+        venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
+        venue.cluster.waitUntil("a commit", () -> gateway.getGauge("gateway_uncommitted_record_bytes") < backlogBytes);
+
+        venue.primary.getDisk().getFaults().hangOperations("", DiskOperation.READ);
+
+        ScriptedBroker seller = venue.getSeller();
+        for (int index = 0; index < 550; index++) {
+            seller.sendMessage("D", "11=S" + index + "|55=SYM0|54=2|38=1|40=2|44=5|59=3");
+            venue.runForMs(10);
+        }
+
+        assertThat(seller.listMessages("150=0")).as("the accepted sells").isNotEmpty();
+        assertThat(seller.listMessages("150=F")).as("the fills").isEmpty();
     }
 
     private void fillJournalInOutage() {

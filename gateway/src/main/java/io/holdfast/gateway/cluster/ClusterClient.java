@@ -263,7 +263,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     public boolean hasWindow() {
-        return !isLimitedToRecords() && inFlight.hasCapacity(windowBytes, recordSlotCount);
+        return !isLimitedToRecords()
+                && !recipient.isStatusOutdated()
+                && inFlight.hasCapacity(windowBytes, recordSlotCount);
     }
 
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
@@ -313,6 +315,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         // A failed disk could not delete the file, which would keep this gateway from resuming.
         witnessFile.createIfDue(records.isJournalBypassed() ? 0 : getStallNs(), nowNs);
+        matchers.setTransmissionStalled(records.isReadStalled(nowNs));
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
         int sentCount = transmitRequests();
         if (delayRecorder.isSettled() && leader != null && inFlight.hasCapacity(Integer.MAX_VALUE, 0)) {

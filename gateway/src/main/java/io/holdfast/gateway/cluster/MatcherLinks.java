@@ -29,6 +29,7 @@ final class MatcherLinks {
     private long highestLeaderTerm;
     private boolean isStatusDue;
     private boolean mayHaveCancels = true;
+    private boolean isTransmissionStalled;
     private long statusSentNs;
     private long statusIntervalNs = IDLE_STATUS_INTERVAL_NS;
     private int readCursor;
@@ -47,6 +48,11 @@ final class MatcherLinks {
 
     void setMayHaveCancels(boolean mayHaveCancels) {
         this.mayHaveCancels = mayHaveCancels;
+    }
+
+    /** A gateway that cannot transmit reports that it hears no matcher, so that the leader fires its cancel-on-disconnect. */
+    void setTransmissionStalled(boolean isTransmissionStalled) {
+        this.isTransmissionStalled = isTransmissionStalled;
     }
 
     CommitWitness getWitness() {
@@ -158,14 +164,14 @@ final class MatcherLinks {
                     .witnessedIndex(witness.getIndex())
                     .fenceTerm(witness.getFenceTerm())
                     .isRegistered(Messages.toFlag(witness.isComplete()))
-                    .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs)))
+                    .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs) && !isTransmissionStalled))
                     .sentTimeNs(nowNs)
                     .roundTripNs(matcher.roundTrip.getDelayNs(nowNs))
                     .intervalNs(statusIntervalNs)
                     .mayHaveCancels(Messages.toFlag(mayHaveCancels))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());
-            matcher.roundTrip.onStarted(nowNs);
+            matcher.onStatusSent(nowNs);
         }
     }
 }

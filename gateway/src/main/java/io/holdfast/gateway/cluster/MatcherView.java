@@ -37,6 +37,10 @@ final class MatcherView {
     /** Rises whenever the matcher may have dropped the requests and subscriptions that it has received. */
     int inputEpoch;
 
+    /** The sentTimeNs of the last GatewayStatus that was sent while this matcher was not heard. */
+    private long unheardStatusNs = Long.MIN_VALUE;
+
+    private long echoedTimeNs = MatcherStatusDecoder.echoedTimeNsNullValue();
     private int iterationBytes;
     private long iterationEndNs;
     /** The length of the last iteration if it was long. What arrived meanwhile may be unread, so that time is no silence. */
@@ -67,11 +71,24 @@ final class MatcherView {
         firmWorkRate = status.firmWorkRate();
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
-        if (status.echoedTimeNs() == MatcherStatusDecoder.echoedTimeNsNullValue()) {
+        echoedTimeNs = status.echoedTimeNs();
+        if (echoedTimeNs == MatcherStatusDecoder.echoedTimeNsNullValue()) {
             roundTrip.reset();
         } else {
-            roundTrip.onCompletedThrough(status.echoedTimeNs(), heardNs);
+            roundTrip.onCompletedThrough(echoedTimeNs, heardNs);
         }
+    }
+
+    void onStatusSent(long nowNs) {
+        roundTrip.onStarted(nowNs);
+        if (!isHeard(nowNs)) {
+            unheardStatusNs = nowNs;
+        }
+    }
+
+    /** A link that survives a silence first delivers statuses from its start, whose window may have been withdrawn since. */
+    boolean isStatusOutdated() {
+        return echoedTimeNs != MatcherStatusDecoder.echoedTimeNsNullValue() && echoedTimeNs < unheardStatusNs;
     }
 
     void countInput(int length, long nowNs) {

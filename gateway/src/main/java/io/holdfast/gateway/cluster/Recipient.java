@@ -29,6 +29,10 @@ public final class Recipient {
         return changedNs;
     }
 
+    boolean isStatusOutdated() {
+        return matcher != null && matcher.isStatusOutdated();
+    }
+
     @Nullable
     MatcherView getMatcher() {
         return matcher;

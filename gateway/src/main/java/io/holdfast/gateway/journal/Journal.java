@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Journal {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final long WRITE_TIMEOUT_NS = 5_000_000_000L;
+    private static final long READ_TIMEOUT_NS = 1_000_000_000L;
     private static final long RETRY_DELAY_NS = 250_000_000L;
 
     /** Without a majority, every response waits for the write that removes the mark. */
@@ -45,6 +46,7 @@ final class Journal {
     private boolean mayHaveMark = true;
     private int failureCount;
     private long checkedNs;
+    private long readStartNs;
 
     Journal(Environment environment) {
         worker = environment.createWorker("journal");
@@ -87,6 +89,10 @@ final class Journal {
         return failureCount > 0 || (write.running && write.observedNs >= WRITE_TIMEOUT_NS);
     }
 
+    boolean isReadStalled(long nowNs) {
+        return reader.isRunning() && nowNs - readStartNs >= READ_TIMEOUT_NS;
+    }
+
     /** Tells whether a restart could find a mark. A failed write may have reached the disk. */
     boolean mayHaveMark() {
         return mayHaveMark;
@@ -122,6 +128,9 @@ final class Journal {
 
     /** Returns the entries from {@code streamPosition} that have been read so far. Positions must not fall. */
     ByteQueue readEntries(long streamPosition) {
+        if (!reader.isRunning()) {
+            readStartNs = clock.getNanoTime();
+        }
         return reader.readEntries(streamPosition, endOffset);
     }
 

@@ -107,6 +107,11 @@ public final class RecordStream {
         return isBypassed;
     }
 
+    /** Tells whether a read of the journal hangs. No later entry can be transmitted until it returns. */
+    public boolean isReadStalled(long nowNs) {
+        return journal.isReadStalled(nowNs);
+    }
+
     public boolean isReleased() {
         return unreleased.isEmpty();
     }

@@ -36,9 +36,9 @@ public final class GatewayLossGate {
         this.engine = engine;
         this.replica = replica;
         this.liveness = liveness;
-        overdueCancels = new OverdueCancelTracker(
-                liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId));
         timeoutNs = timeout.toNanos();
+        overdueCancels = new OverdueCancelTracker(
+                liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId), this::getLossTimeoutNs);
         checkNs = nowNs - CHECK_INTERVAL_NS;
         entryNs = nowNs - MIN_OUTAGE_NS;
     }
@@ -89,6 +89,10 @@ public final class GatewayLossGate {
         } else {
             maxWindowBytes = Integer.MAX_VALUE;
         }
+    }
+
+    private long getLossTimeoutNs(int clientId) {
+        return replica.isServing() && engine.getSessions().servesCancelOnDisconnect(clientId) ? timeoutNs : 0;
     }
 
     private boolean canLimitToRecords() {

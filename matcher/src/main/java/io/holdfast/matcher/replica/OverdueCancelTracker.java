@@ -24,6 +24,9 @@ final class OverdueCancelTracker {
     private final GatewayLiveness liveness;
     private final IntToLongFunction getLastRequestNumber;
 
+    /** By gateway: the time by which its two timeouts are extended, so that its ClientLost can precede new orders. */
+    private final IntToLongFunction getLossTimeoutNs;
+
     /** By gateway: the number of its last applied request at the previous poll. */
     private final Long2LongHashMap requestNumbers = new Long2LongHashMap(Long.MIN_VALUE);
 
@@ -43,7 +46,9 @@ final class OverdueCancelTracker {
     private long gatewayAwaitedNs;
     private long overdueCopyNs = Long.MIN_VALUE;
 
-    OverdueCancelTracker(GatewayLiveness liveness, IntToLongFunction getLastRequestNumber) {
+    OverdueCancelTracker(
+            GatewayLiveness liveness, IntToLongFunction getLastRequestNumber, IntToLongFunction getLossTimeoutNs) {
+        this.getLossTimeoutNs = getLossTimeoutNs;
         this.getLastRequestNumber = getLastRequestNumber;
         this.liveness = liveness;
     }
@@ -113,7 +118,8 @@ final class OverdueCancelTracker {
         if (requestNumbers.put(clientId, requestNumber) != requestNumber) {
             requestTimesNs.put(clientId, nowNs);
         }
-        return nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS
-                && nowNs - Math.max(startNs, requestTimesNs.get(clientId)) < REQUEST_TIMEOUT_NS;
+        long lossTimeoutNs = getLossTimeoutNs.applyAsLong(clientId);
+        return nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS + lossTimeoutNs
+                && nowNs - Math.max(startNs, requestTimesNs.get(clientId)) < REQUEST_TIMEOUT_NS + lossTimeoutNs;
     }
 }

@@ -18,7 +18,9 @@ class OverdueCancelTrackerTest {
 
     private final GatewayLiveness liveness = new GatewayLiveness(1, 0);
     private long lastRequestNumber;
-    private final OverdueCancelTracker tracker = new OverdueCancelTracker(liveness, _ -> lastRequestNumber);
+    private long lossTimeoutNs;
+    private final OverdueCancelTracker tracker =
+            new OverdueCancelTracker(liveness, _ -> lastRequestNumber, _ -> lossTimeoutNs);
     private long nowNs;
 
     @Test
@@ -75,6 +77,20 @@ class OverdueCancelTrackerTest {
         }
 
         assertThat(pollAfterStep()).isEqualTo(wereHeldInOutage);
+    }
+
+    @Test
+    void boundsTheWaitForAClientLostThatIsNeverCommitted() {
+        lossTimeoutNs = 500 * STEP_NS;
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
+        recordStatus(FIRST_ENTRY_INDEX, /* mayHaveCancels= */ true);
+
+        while (nowNs < 800 * STEP_NS) {
+            assertThat(pollAfterStep()).isTrue();
+        }
+        nowNs += 30 * STEP_NS;
+
+        assertThat(pollAfterStep()).isFalse();
     }
 
     private boolean pollAfterStep() {
