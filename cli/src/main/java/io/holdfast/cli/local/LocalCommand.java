@@ -33,9 +33,11 @@ public final class LocalCommand {
             ClusterStatus status = cluster.waitUntilReady(Duration.ofSeconds(timeoutSeconds));
             ConfigLock.runLocked(cluster.getClusterFile().path(), () -> applyEditedRows(cluster));
             requireOpenFixPort(status.listGateways());
-            System.out.println(
-                    "Ready. The leader is " + status.findLeader().orElseThrow().node()
-                            + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
+            NodeStatus leader = status.findLeader().orElseThrow();
+            // A forced recovery starts the gateways before `resume`, so a suspension does not fail the command.
+            System.out.println((leader.hasSuspensionNote() ? "Trading is suspended: " + leader.note() : "Ready")
+                    + ". The leader is " + leader.node()
+                    + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
         }
     }
 

@@ -82,8 +82,12 @@ class ForcedRecoveryTest {
             CommandRun run =
                     CommandRun.runProcess(Launcher.createDetachedProcess(List.of("local", "up", directoryOption)));
 
+            assertThat(run.output())
+                    .contains("Trading is suspended", "`holdfast resume`")
+                    .doesNotContain("Ready");
             KnownIssue.expectFailure(
-                    "Ready.", () -> assertThat(run.exitCode()).as(run.output()).isEqualTo(CommandException.REFUSED));
+                    "Trading is suspended",
+                    () -> assertThat(run.exitCode()).as(run.output()).isEqualTo(CommandException.REFUSED));
         }
     }
 }
