@@ -216,9 +216,7 @@ class FaultyMinorityScenarioTest {
             isServingInTime.set(matcher.isServing());
         });
 
-        KnownIssue.expectFailure(
-                "serves in time",
-                () -> assertThat(isServingInTime).as("serves in time").isTrue());
+        assertThat(isServingInTime).as("serves in time").isTrue();
     }
 
     private void createSimulation(int matcherCount, int failureTimeoutMs) {

@@ -35,11 +35,6 @@ public final class SnapshotInstaller {
             Pattern.compile(StateMachine.STATE_DIRECTORY + "(/(?!\\.\\.?(/|$))[^/\\x00]+)+");
     private static final long REPAIR_INTERVAL_NS = 20_000_000;
 
-    /** A source is slow if it sends fewer bytes while a download waits for it for {@link #SOURCE_TRIAL_NS}. */
-    private static final long SOURCE_TRIAL_BYTES = 16 << 20;
-
-    private static final long SOURCE_TRIAL_NS = 2_000_000_000L;
-
     private enum Phase {
         IDLE,
         AWAITING_OFFER,
@@ -59,17 +54,17 @@ public final class SnapshotInstaller {
     private final List<ByteBuffer> buffers = new ArrayList<>();
     private final int memberCount;
     private final IoPacer pacer;
-    private final long minTrialBytes;
+    private final SourceRates sourceRates;
     private Phase phase = Phase.IDLE;
     private @Nullable SnapshotDownload download;
     private int source;
+    private int replacementSource = ReplicatedLog.NO_NODE;
+    private int lastLeaderIndex;
     private int attemptCount;
     private boolean hasAskedPreferredSource;
     private long transferId;
     private long receivedBytes;
-    private long sourceWaitNs;
     private long lastWorkNs;
-    private int slowSourceCount;
     private long lastProgressNs;
     private boolean isRepair;
 
@@ -92,8 +87,7 @@ public final class SnapshotInstaller {
         this.worker = worker;
         this.memberCount = memberCount;
         pacer = new IoPacer(environment, bytesPerSecond);
-        // A source that keeps up with a low pace is not slow.
-        minTrialBytes = Math.min(SOURCE_TRIAL_BYTES, bytesPerSecond);
+        sourceRates = new SourceRates(memberCount, bytesPerSecond, outbox::isConnected);
         lastProgressNs = environment.getClock().getNanoTime();
         stagingArea = new StagingArea(environment.getDisk());
         for (int i = 0; i < SnapshotDownload.BUFFER_COUNT; i++) {
@@ -103,13 +97,16 @@ public final class SnapshotInstaller {
 
     /**
      * Starts to fetch a snapshot at or after {@code minIndex}. The first attempt asks {@code preferredSource}, unless that is
-     * NO_NODE. Further ones ask the followers in turn, and the leader last.
+     * NO_NODE. Further ones ask the followers in turn, and the leader last. The replacement of a slow source precedes them.
      */
     public void requestInstall(int leaderIndex, int preferredSource, long minIndex, long nowNs) {
         if (phase != Phase.IDLE || manager.isLoading()) {
             return;
         }
-        if (!hasAskedPreferredSource && preferredSource != ReplicatedLog.NO_NODE) {
+        lastLeaderIndex = leaderIndex;
+        if (replacementSource != ReplicatedLog.NO_NODE) {
+            requestSnapshot(replacementSource, minIndex, false, nowNs);
+        } else if (!hasAskedPreferredSource && preferredSource != ReplicatedLog.NO_NODE) {
             hasAskedPreferredSource = true;
             requestSnapshot(preferredSource, minIndex, false, nowNs);
         } else {
@@ -125,12 +122,13 @@ public final class SnapshotInstaller {
 
     /** Starts to fetch a snapshot at or after {@code minIndex} that replaces the state even if the log reaches past it. */
     public void requestRepair(int member, long minIndex, long nowNs) {
-        requestSnapshot(member, minIndex, true, nowNs);
+        requestSnapshot(replacementSource == ReplicatedLog.NO_NODE ? member : replacementSource, minIndex, true, nowNs);
     }
 
     /** Abandons a transfer that {@link #requestInstall} has started. */
     public void cancelDownload(String reason) {
         if (!isRepair) {
+            resetSourceSelection();
             cancelTransfer(reason);
         }
     }
@@ -138,18 +136,24 @@ public final class SnapshotInstaller {
     /** Abandons a transfer that {@link #requestRepair} has started. */
     public void cancelRepair() {
         if (isRepair) {
+            resetSourceSelection();
             cancelTransfer("the damage is repaired");
         }
     }
 
+    private void resetSourceSelection() {
+        sourceRates.resetRates();
+        replacementSource = ReplicatedLog.NO_NODE;
+    }
+
     private void requestSnapshot(int member, long minIndex, boolean isForRepair, long nowNs) {
+        replacementSource = ReplicatedLog.NO_NODE;
         if (outbox.isConnected(member) && !isPreparing) {
             phase = Phase.AWAITING_OFFER;
             source = member;
             isRepair = isForRepair;
             transferId = environment.getRandom().nextLong() | 1;
             receivedBytes = 0;
-            sourceWaitNs = 0;
             lastProgressNs = nowNs;
             outbox.sendSnapshotRequest(source, transferId, minIndex);
         }
@@ -216,11 +220,13 @@ public final class SnapshotInstaller {
         if (phase != Phase.PREPARING) {
             return;
         }
+        long byteCount = snapshot.getByteCount()
+                - heldFiles.stream().mapToLong(FileExtent::length).sum();
+        sourceRates.startDownload(byteCount);
         LOG.info(
                 "Downloading the snapshot at entry {}, {} bytes, from matcher-{}; {} of its files are already here",
                 snapshot.index(),
-                snapshot.getByteCount()
-                        - heldFiles.stream().mapToLong(FileExtent::length).sum(),
+                byteCount,
                 source,
                 heldFiles.size());
         download = new SnapshotDownload(transferId, snapshot, Set.copyOf(heldFiles), stagingArea, worker, buffers);
@@ -231,6 +237,7 @@ public final class SnapshotInstaller {
         if (download != null && isCurrent(member, chunk.transferId())) {
             lastProgressNs = nowNs;
             receivedBytes += length;
+            sourceRates.addReceivedBytes(length);
             download.onChunk(chunk, buffer, offset, length);
         }
     }
@@ -240,7 +247,7 @@ public final class SnapshotInstaller {
         if (phase == Phase.PREPARING || (current != null && !current.isWaitingForSource())) {
             lastProgressNs = nowNs;
         } else if (current != null) {
-            sourceWaitNs += nowNs - lastWorkNs;
+            sourceRates.addWaitTime(nowNs - lastWorkNs);
         }
         lastWorkNs = nowNs;
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {
@@ -257,17 +264,20 @@ public final class SnapshotInstaller {
             phase = Phase.SYNCING;
             worker.submit(
                     new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
-        } else if (sourceWaitNs > SOURCE_TRIAL_NS
-                && receivedBytes < minTrialBytes
-                && slowSourceCount < memberCount - 1) {
-            // The count lets a download finish if every source is slow.
-            slowSourceCount++;
-            cancelTransfer("the source is slow");
-        } else {
+        } else if (!replaceSlowSource()) {
             while (current.canRequestChunks() && pacer.isDue(nowNs)) {
                 pacer.onTransferred(current.requestChunks(outbox, source), nowNs);
             }
         }
+    }
+
+    private boolean replaceSlowSource() {
+        replacementSource = sourceRates.selectReplacement(source, lastLeaderIndex);
+        if (replacementSource == ReplicatedLog.NO_NODE) {
+            return false;
+        }
+        cancelTransfer("the source is slow");
+        return true;
     }
 
     private void onStaged(Snapshot snapshot, List<String> paths) {
@@ -286,7 +296,7 @@ public final class SnapshotInstaller {
             when isNeeded(snapshot) -> {
                 download = null;
                 hasAskedPreferredSource = false;
-                slowSourceCount = 0;
+                resetSourceSelection();
                 manager.endDownload();
                 manager.replaceState(snapshot, transferId);
             }
