@@ -14,9 +14,7 @@ one until its next use, and a duplicate or a query changes nothing. It tracks on
 The first version bound a ClOrdID only at an event that assigns it, so a GTC order of an earlier date lost its refused replaces. A model that
 tested the fix found that. The first report that names such an order now binds its ClOrdID from the start of the trail.
 
-**Limit:** No file or listing has the time of a close, so it is taken as 1 s before the seal. If an outage begins between the two, a
-380=4 of that outage that names a finished order's ClOrdID still counts as that order's. An order that ends between the two loses its later
-380=4, which this fix introduced. `followsOrderThatEndedBetweenCloseAndDelayedSeal` is expected to fail. Storing the close's time would end both, and is not built.
+That version also [estimated the time of a close](bug-audit-estimates-close-time.md).
 
 **Test:** `OrderSelectorTest`. Both reproductions hold on real processes.
 

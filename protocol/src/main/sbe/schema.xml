@@ -1162,6 +1162,8 @@
            description="The earliest date of any close that this matcher has not applied"/>
     <field name="reclaimed" id="9" type="Flag" sinceVersion="4"
            description="This matcher knows its files, and no longer has the reports of the day"/>
+    <field name="closeTimeNs" id="10" type="int64" sinceVersion="4"
+           description="0 if this matcher has not applied the close"/>
   </sbe:message>
 
   <!-- From an operator or a matcher. The items of the ResultPage are one archive block, or empty if there is no intact one. -->

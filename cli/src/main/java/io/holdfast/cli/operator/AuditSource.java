@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -72,15 +71,12 @@ public final class AuditSource {
                 : streamItems(Requests::createListFailoverDelays);
     }
 
-    /** Returns the time at which each closed day was sealed, if it is. */
-    public LongStream listSealTimesNs() {
+    public List<ClosedDayInfoDecoder> listClosedDays() {
         return matcher.maxVersion() < ClusterVersion.V3
-                ? LongStream.empty()
+                ? List.of()
                 : client.listClosedDays(matcher.node())
-                        .mapToLong(item -> new ClosedDayInfoDecoder()
-                                .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
-                                .sealTimeNs())
-                        .filter(sealTimeNs -> sealTimeNs != 0);
+                        .map(item -> new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()))
+                        .toList();
     }
 
     /** Returns the session's LateRuns and UnsentRanges. */

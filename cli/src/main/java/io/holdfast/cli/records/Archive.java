@@ -22,6 +22,9 @@ public interface Archive {
     /** Returns the readable files of the days after {@code dayNumber}, as of {@link #findDays} and oldest first. */
     List<ArchiveFile> listFilesAfter(int dayNumber);
 
+    /** Returns those of the days as of {@link #findDays}. */
+    CloseTimes getCloseTimes();
+
     ArchiveBlock readBlock(ArchiveFile file, BlockAddress address);
 
     /** Fails a command, after its output, unless {@code date} is proven to have no other day than {@link #findDays} returned. */

@@ -99,8 +99,8 @@ final class ArchivedHistory {
                         new ArchivedHistory(earlierReader, earlierSessions, new FailoverIndex(), senderCompId));
     }
 
-    LongStream listSealTimesNs() {
-        return reader.getFiles().stream().mapToLong(file -> file.day().sealTimeNs());
+    LongStream listCloseTimesNs(CloseTimes closeTimes) {
+        return reader.getFiles().stream().mapToLong(file -> closeTimes.getTimeNs(file.day()));
     }
 
     void readMessages(Consumer<StoredMessage> consumer) {

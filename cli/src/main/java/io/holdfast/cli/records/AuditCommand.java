@@ -83,7 +83,7 @@ public final class AuditCommand implements Runnable {
                 .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
         trailCheck.addAmender(amender);
         History history = consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer);
-        printMessages(history, createSelector(history, source::listSealTimesNs));
+        printMessages(history, createSelector(history, () -> CloseTimes.listTimesNs(source.listClosedDays())));
         trailCheck.requireExactTrail();
     }
 
@@ -111,7 +111,7 @@ public final class AuditCommand implements Runnable {
 
     /** A response may name a GTC order by a ClOrdID that only the messages of earlier days tie to that order. */
     private OrderSelector createDateSelector(Archive archive, List<ArchivedHistory> histories) {
-        OrderSelector selector = createArchiveSelector(histories);
+        OrderSelector selector = createArchiveSelector(archive, histories);
         ArchivedHistory earlierDays = selector.hasUnboundClOrdIds()
                 ? histories.getFirst().openEarlierDays(archive).orElse(null)
                 : null;
@@ -119,20 +119,22 @@ public final class AuditCommand implements Runnable {
             return selector;
         }
         OrderSelector extendedSelector = createArchiveSelector(
+                archive,
                 Stream.concat(Stream.of(earlierDays), histories.stream()).toList());
         readRecords(earlierDays::readMessages, extendedSelector::isSelected);
         return extendedSelector;
     }
 
-    private OrderSelector createArchiveSelector(List<ArchivedHistory> histories) {
+    private OrderSelector createArchiveSelector(Archive archive, List<ArchivedHistory> histories) {
         return createSelector(
-                joinHistories(histories), () -> histories.stream().flatMapToLong(ArchivedHistory::listSealTimesNs));
+                joinHistories(histories),
+                () -> histories.stream().flatMapToLong(history -> history.listCloseTimesNs(archive.getCloseTimes())));
     }
 
-    private OrderSelector createSelector(History history, Supplier<LongStream> sealTimesNs) {
+    private OrderSelector createSelector(History history, Supplier<LongStream> closeTimesNs) {
         OrderSelector selector = new OrderSelector(clOrdId, orderId);
         if (clOrdId != null || orderId != null) {
-            selector.findOrderIds(consumer -> readRecords(history, consumer), sealTimesNs.get());
+            selector.findOrderIds(consumer -> readRecords(history, consumer), closeTimesNs.get());
         }
         return selector;
     }

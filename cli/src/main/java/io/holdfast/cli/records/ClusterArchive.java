@@ -55,7 +55,7 @@ public final class ClusterArchive implements Archive {
             int missingSet,
             int reclaimedSet) {
         static Day decodeMessage(NodeId matcher, ClosedDayInfoDecoder info) {
-            DayId id = new DayId(info.dayNumber(), info.sealTimeNs());
+            DayId id = CloseTimes.decodeDayId(info);
             return new Day(
                     new ArchiveFile(id, LocalDate.ofEpochDay(info.epochDay()), info.fileSize()),
                     info.removed() == Flag.TRUE,
@@ -103,15 +103,15 @@ public final class ClusterArchive implements Archive {
      * @param openDate see {@link DayCatalog}
      * @param hasLeader whether a leader, which knows every close so far, was among them
      */
-    public record Listing(List<Day> days, LocalDate openDate, boolean hasLeader) {
+    public record Listing(List<Day> days, LocalDate openDate, CloseTimes closeTimes, boolean hasLeader) {
         /** Returns a catalog that stays true, and so may be stored. */
         public DayCatalog toCatalog() {
-            return new DayCatalog(days.stream().map(Day::file).toList(), openDate);
+            return new DayCatalog(days.stream().map(Day::file).toList(), openDate, closeTimes);
         }
 
         /** Returns a catalog that is true until the next close. */
         DayCatalog toCurrentCatalog() {
-            return new DayCatalog(toCatalog().days(), hasLeader ? LocalDate.MAX : openDate);
+            return new DayCatalog(toCatalog().days(), hasLeader ? LocalDate.MAX : openDate, closeTimes);
         }
     }
 
@@ -119,7 +119,7 @@ public final class ClusterArchive implements Archive {
     private final List<NodeId> matchers = new ArrayList<>();
     private boolean isGatewayRequired;
     private Instant leaderSeenTime = Instant.now();
-    private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, /* hasLeader= */ false);
+    private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, CloseTimes.UNKNOWN, /* hasLeader= */ false);
 
     public ClusterArchive(OperatorClient client) {
         this.client = client;
@@ -163,6 +163,7 @@ public final class ClusterArchive implements Archive {
         matchers.clear();
         Map<Integer, Day> days = new TreeMap<>();
         String failure = status.describeProblems();
+        List<ClosedDayInfoDecoder> infos = new ArrayList<>();
         long openEpochDay = 0;
         boolean hasLeader = false;
         for (NodeStatus matcher : status.listMatchersForReading()) {
@@ -174,6 +175,7 @@ public final class ClusterArchive implements Archive {
                         days.merge(info.dayNumber(), Day.decodeMessage(matcher.node(), info), Day::mergeWith);
                     }
                     openEpochDay = Math.max(openEpochDay, info.openEpochDay());
+                    infos.add(info);
                 }
                 hasLeader |= status.findLeader().filter(matcher::equals).isPresent();
                 matchers.add(matcher.node());
@@ -191,7 +193,11 @@ public final class ClusterArchive implements Archive {
             throw new CommandException(
                     CommandException.REFUSED, "the archive starts with cluster version 3, which is not yet active");
         }
-        lastListing = new Listing(List.copyOf(days.values()), LocalDate.ofEpochDay(openEpochDay), hasLeader);
+        lastListing = new Listing(
+                List.copyOf(days.values()),
+                LocalDate.ofEpochDay(openEpochDay),
+                CloseTimes.decodeMessages(infos),
+                hasLeader);
         return lastListing;
     }
 
@@ -212,6 +218,11 @@ public final class ClusterArchive implements Archive {
                         && day.file.day().dayNumber() > dayNumber)
                 .map(Day::file)
                 .toList();
+    }
+
+    @Override
+    public CloseTimes getCloseTimes() {
+        return lastListing.closeTimes;
     }
 
     @Override

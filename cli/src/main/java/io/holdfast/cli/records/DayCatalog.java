@@ -19,7 +19,9 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
  * @param days in the order of their numbers
  * @param openDate the earliest date of a close after the last of {@code days}
  */
-public record DayCatalog(List<ArchiveFile> days, LocalDate openDate) {
+public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes closeTimes) {
     /** Beside the archive files that a command has copied. */
     public static final String FILE_NAME = "days.json";
 
@@ -44,7 +46,7 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate) {
     static DayCatalog readFile(Path directory) {
         Path path = directory.resolve(FILE_NAME);
         if (!FileStatus.isPresent(path)) {
-            return new DayCatalog(List.of(), LocalDate.EPOCH);
+            return new DayCatalog(List.of(), LocalDate.EPOCH, CloseTimes.UNKNOWN);
         }
         try {
             JsonNode fields = MAPPER.readTree(path.toFile());
@@ -57,7 +59,15 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate) {
                 days.add(ArchiveFile.parseName(name.asText())
                         .orElseThrow(() -> new IOException(name + " names no archive file")));
             }
-            return new DayCatalog(days, LocalDate.parse(fields.path("open_date").asText()));
+            Map<DayId, Long> closeTimesNs = new HashMap<>();
+            for (ArchiveFile file : days) {
+                JsonNode closeTimeNs = fields.path("close_times_ns").path(file.getName());
+                if (closeTimeNs.isIntegralNumber()) {
+                    closeTimesNs.put(file.day(), closeTimeNs.asLong());
+                }
+            }
+            return new DayCatalog(
+                    days, LocalDate.parse(fields.path("open_date").asText()), new CloseTimes(closeTimesNs));
         } catch (IOException | DateTimeParseException e) {
             throw new CommandException("cannot read " + path + ": " + e.getMessage());
         }
@@ -68,6 +78,9 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate) {
         ObjectNode fields =
                 MAPPER.createObjectNode().put("format_version", FORMAT_VERSION).put("open_date", openDate.toString());
         days.stream().map(ArchiveFile::getName).forEach(fields.putArray("days")::add);
+        ObjectNode closeTimesByName = fields.putObject("close_times_ns");
+        days.forEach(file ->
+                closeTimesByName.put(file.getName(), closeTimes.timesNsByDay().get(file.day())));
         try (DiskFile file = disk.openFile(path + ".tmp")) {
             file.truncate(0);
             file.write(ByteBuffer.wrap(fields.toPrettyString().getBytes(UTF_8)), 0);
@@ -88,7 +101,8 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate) {
                                                 !dayNumbers.contains(file.day().dayNumber())))
                         .sorted(Comparator.comparing(ArchiveFile::day))
                         .toList(),
-                openDate);
+                openDate,
+                closeTimes);
     }
 
     boolean hasDay(DayId day) {

@@ -57,6 +57,11 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
+    public CloseTimes getCloseTimes() {
+        return catalog.closeTimes();
+    }
+
+    @Override
     public void requireWholeDate(LocalDate date) {
         if (catalog.coversDate(date)) {
             return;

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the messages of the orders that ever had a ClOrdID, or of the order with an OrderID. Either may be null. */
 final class OrderSelector {
-    /** The time of a close is not listed, and its seal follows by at least this much. */
-    private static final long SEAL_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
-
     private static final byte EXEC_TYPE_NEW = '0';
 
     private final @Nullable String clOrdId;
@@ -47,8 +43,8 @@ final class OrderSelector {
     }
 
     /** A replace changes the ClOrdID, so this finds the OrderIDs that tie the chain together. {@code pass} reads the history. */
-    void findOrderIds(Consumer<Consumer<AuditRecord>> pass, LongStream sealTimesNs) {
-        sealTimesNs.forEach(sealTimeNs -> closeTimesNs.add(sealTimeNs - SEAL_DELAY_NS));
+    void findOrderIds(Consumer<Consumer<AuditRecord>> pass, LongStream dayCloseTimesNs) {
+        dayCloseTimesNs.forEach(closeTimesNs::add);
         Map<String, List<DirectBuffer>> openNoticesByRequest = new HashMap<>();
         pass.accept(createOrderFinder(Set.of()).andThen(record -> {
             trackNotice(record, openNoticesByRequest);

@@ -23,6 +23,7 @@ import java.io.PrintStream;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,6 +37,7 @@ class AuditCommandTest {
     private static final int DAY_COUNT = 9;
 
     private final List<Item> items = new ArrayList<>();
+    private CloseTimes closeTimes = CloseTimes.UNKNOWN;
 
     private record Item(int dayNumber, UnsafeBuffer message) {}
 
@@ -68,6 +70,24 @@ class AuditCommandTest {
         addStatusReject(2);
 
         assertThatThrownBy(() -> listMsgTypes(2, "--order-id=1")).hasMessageContaining("no stored report");
+    }
+
+    @Test
+    void followsOrderThatEndedBetweenCloseAndDelayedSeal() {
+        closeTimes = new CloseTimes(Map.of(createDayId(0), TimeUnit.HOURS.toNanos(15)));
+        addReport(1, RequestType.NONE, 'F', "B", "").ordStatus((byte) '2').transactTimeNs(TimeUnit.HOURS.toNanos(16));
+        addStatusReject(1);
+
+        assertThat(listMsgTypes(1, "--order-id=1")).containsExactlyInAnyOrder("j", "8");
+    }
+
+    @Test
+    void omitsRejectBetweenCloseAndDelayedSeal() {
+        closeTimes = new CloseTimes(Map.of(createDayId(0), TimeUnit.HOURS.toNanos(15)));
+        addReport(0, RequestType.NONE, 'F', "B", "").ordStatus((byte) '2');
+        addStatusReject(1).transactTimeNs(TimeUnit.HOURS.toNanos(16));
+
+        assertThatThrownBy(() -> listMsgTypes(1, "--order-id=1")).hasMessageContaining("no stored report");
     }
 
     @Test
@@ -113,16 +133,20 @@ class AuditCommandTest {
                 .symbol("SYM");
     }
 
-    private void addStatusReject(int dayNumber) {
+    private BusinessRejectEncoder addStatusReject(int dayNumber) {
         new NumberedRunEncoder()
                 .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
                 .firstSeqNum(4)
                 .lastReportIndex(2);
-        new BusinessRejectEncoder()
+        return new BusinessRejectEncoder()
                 .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
                 .transactTimeNs(TimeUnit.DAYS.toNanos(dayNumber))
                 .refMsgType("H")
                 .refId("A");
+    }
+
+    private static DayId createDayId(int dayNumber) {
+        return new DayId(dayNumber, TimeUnit.HOURS.toNanos(24L * dayNumber + 17));
     }
 
     private UnsafeBuffer addItem(int dayNumber) {
@@ -140,10 +164,7 @@ class AuditCommandTest {
         @Override
         public List<ArchiveFile> listFilesAfter(int dayNumber) {
             return IntStream.range(Math.max(0, dayNumber + 1), DAY_COUNT)
-                    .mapToObj(number -> new ArchiveFile(
-                            new DayId(number, TimeUnit.HOURS.toNanos(24L * number + 17)),
-                            LocalDate.ofEpochDay(number),
-                            0))
+                    .mapToObj(number -> new ArchiveFile(createDayId(number), LocalDate.ofEpochDay(number), 0))
                     .toList();
         }
 
@@ -159,6 +180,11 @@ class AuditCommandTest {
         @Override
         public ArchiveBlock readBlock(ArchiveFile file, BlockAddress address) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CloseTimes getCloseTimes() {
+            return closeTimes;
         }
 
         @Override

@@ -125,6 +125,11 @@ class DateReaderTest {
         }
 
         @Override
+        public CloseTimes getCloseTimes() {
+            return CloseTimes.UNKNOWN;
+        }
+
+        @Override
         public void requireWholeDate(LocalDate date) {
             throw new UnsupportedOperationException();
         }

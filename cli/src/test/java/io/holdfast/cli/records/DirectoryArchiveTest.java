@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -42,7 +43,7 @@ class DirectoryArchiveTest {
                 .storeDays(
                         (_, consumer) -> List.of(0, 4, 5).forEach(index -> consumer.accept(createBlock(index))),
                         List.of(FIRST_DAY),
-                        new DayCatalog(List.of(FIRST_DAY), DATE));
+                        new DayCatalog(List.of(FIRST_DAY), DATE, CloseTimes.UNKNOWN));
 
         assertThat(Files.size(directory.resolve(FIRST_DAY.getName()))).isEqualTo(6L * DiskFile.BLOCK_SIZE);
     }
@@ -54,7 +55,7 @@ class DirectoryArchiveTest {
                     .storeDays(
                             (_, consumer) -> indexes.forEach(index -> consumer.accept(createBlock(index))),
                             List.of(FIRST_DAY),
-                            new DayCatalog(List.of(FIRST_DAY), DATE));
+                            new DayCatalog(List.of(FIRST_DAY), DATE, CloseTimes.UNKNOWN));
         }
 
         Archive archive = new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect);
@@ -127,12 +128,13 @@ class DirectoryArchiveTest {
         createFiles(FIRST_DAY);
         storeCatalog(DATE, PREVIOUS_DAY, FIRST_DAY);
 
-        assertThat(readDate(() -> new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY), LocalDate.MAX)))
+        assertThat(readDate(() -> new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY), LocalDate.MAX, CloseTimes.UNKNOWN)))
                 .containsExactly(FIRST_DAY);
-        assertThatThrownBy(() ->
-                        readDate(() -> new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY, SECOND_DAY), LocalDate.MAX)))
+        assertThatThrownBy(() -> readDate(() -> new DayCatalog(
+                        List.of(PREVIOUS_DAY, FIRST_DAY, SECOND_DAY), LocalDate.MAX, CloseTimes.UNKNOWN)))
                 .hasMessageContaining("lacks day 2");
-        assertThatThrownBy(() -> readDate(() -> new DayCatalog(List.of(PREVIOUS_DAY), LocalDate.MAX)))
+        assertThatThrownBy(
+                        () -> readDate(() -> new DayCatalog(List.of(PREVIOUS_DAY), LocalDate.MAX, CloseTimes.UNKNOWN)))
                 .hasMessageContaining("another history");
         assertThatThrownBy(() -> readDate(DirectoryArchiveTest::failToConnect))
                 .hasMessageContaining("may be incomplete");
@@ -152,6 +154,16 @@ class DirectoryArchiveTest {
         assertThatThrownBy(() -> storeCatalog(DATE, PREVIOUS_DAY, FIRST_DAY)).hasMessageContaining("before a restore");
     }
 
+    @Test
+    void keepsKnownCloseTimesInTheCatalog() {
+        CloseTimes closeTimes = new CloseTimes(Map.of(FIRST_DAY.day(), 1_799_000_000_123_456_789L));
+        new MoveTarget(directory)
+                .storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY), DATE, closeTimes));
+
+        assertThat(new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect).getCloseTimes())
+                .isEqualTo(closeTimes);
+    }
+
     private List<ArchiveFile> readDate(Supplier<DayCatalog> clusterCatalog) {
         Archive archive = new DirectoryArchive(directory, clusterCatalog);
         List<ArchiveFile> files = archive.findDays(DATE);
@@ -166,7 +178,8 @@ class DirectoryArchiveTest {
     }
 
     private void storeCatalog(LocalDate openDate, ArchiveFile... days) {
-        new MoveTarget(directory).storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(days), openDate));
+        new MoveTarget(directory)
+                .storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(days), openDate, CloseTimes.UNKNOWN));
     }
 
     private static DayCatalog failToConnect() {

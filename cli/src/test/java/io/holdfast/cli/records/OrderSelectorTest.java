@@ -9,7 +9,6 @@ import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.RequestType;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Messages are a minute apart, and are identified by their index in the trail. */
 class OrderSelectorTest {
     private final List<AuditRecord> trail = new ArrayList<>();
-    private final List<Long> sealTimesNs = new ArrayList<>();
+    private final List<Long> closeTimesNs = new ArrayList<>();
 
     @Test
     void omitsResponsesToRequestsOfLaterDayWithSameClOrdId() {
@@ -66,16 +65,15 @@ class OrderSelectorTest {
     }
 
     @Test
-    void followsOrderThatEndedBetweenCloseAndDelayedSeal() {
+    void followsOrderThatEndedAfterTheLastClose() {
+        closeDay();
         addReport(RequestType.NEW_ORDER, '0', 1, "A", "");
         addReport(RequestType.CANCEL, '4', 1, "C", "A");
-        // The close preceded the first message.
-        sealTimesNs.add(getNextTimeNs());
         addReject("G", "B", "A");
 
         List<Integer> indexes = selectIndexes(null, 1L);
 
-        KnownIssue.expectFailure("chain", () -> assertThat(indexes).as("chain").containsExactly(0, 1, 2));
+        assertThat(indexes).containsExactly(0, 1, 2);
     }
 
     @Test
@@ -124,12 +122,12 @@ class OrderSelectorTest {
 
     private List<Integer> selectIndexes(@Nullable String clOrdId, @Nullable Long orderId) {
         OrderSelector selector = new OrderSelector(clOrdId, orderId);
-        selector.findOrderIds(trail::forEach, sealTimesNs.stream().mapToLong(Long::longValue));
+        selector.findOrderIds(trail::forEach, closeTimesNs.stream().mapToLong(Long::longValue));
         return trail.stream().filter(selector::isSelected).map(trail::indexOf).toList();
     }
 
     private void closeDay() {
-        sealTimesNs.add(getNextTimeNs() - TimeUnit.SECONDS.toNanos(30));
+        closeTimesNs.add(getNextTimeNs() - TimeUnit.SECONDS.toNanos(30));
     }
 
     private ReportEncoder addReport(

@@ -78,6 +78,11 @@ public final class ClosedDays {
         return new DayId(dayNumber, days.getValue(dayNumber, DAY_SEAL_TIME_NS));
     }
 
+    /** Returns the time from which requests belong to the next day, or 0 for a day that has not closed. */
+    public long getCloseTimeNs(int dayNumber) {
+        return dayNumber < getClosedCount() ? days.getValue(dayNumber, DAY_CLOSE_TIME_NS) : 0;
+    }
+
     /** A close at midnight belongs to the date that it ends. */
     public static LocalDate toTradingDate(long closeTimeNs, ZoneId timeZone) {
         return LocalDate.ofInstant(Instant.EPOCH.plusNanos(closeTimeNs - 1), timeZone);
@@ -103,7 +108,7 @@ public final class ClosedDays {
     public LocalDate getDate(int dayNumber, ZoneId timeZone) {
         return dayNumber < getDatedCount()
                 ? LocalDate.ofEpochDay(dates.getValue(dayNumber + 1L, 0))
-                : toTradingDate(days.getValue(dayNumber, DAY_CLOSE_TIME_NS), timeZone);
+                : toTradingDate(getCloseTimeNs(dayNumber), timeZone);
     }
 
     public SealedDay getSealedDay(int dayNumber) {

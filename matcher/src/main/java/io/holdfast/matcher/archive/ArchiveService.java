@@ -39,7 +39,12 @@ public final class ArchiveService {
 
     /** A closed day, with the size of this matcher's file. The flags are those of ClosedDayInfo. */
     public record DayInfo(
-            ArchiveFile file, boolean isRemoved, boolean isDamaged, boolean isMissing, boolean isReclaimed) {}
+            ArchiveFile file,
+            long closeTimeNs,
+            boolean isRemoved,
+            boolean isDamaged,
+            boolean isMissing,
+            boolean isReclaimed) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -123,6 +128,7 @@ public final class ArchiveService {
                         laterFiles)
                 .map(file -> new DayInfo(
                         file,
+                        days.getCloseTimeNs(file.day().dayNumber()),
                         file.day().dayNumber() < days.getRemovedCount(),
                         file.size() > 0 && writer.hasJob(file.day()),
                         isListed && isMissing(file.day()),

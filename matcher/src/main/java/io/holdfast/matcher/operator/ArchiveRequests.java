@@ -41,6 +41,7 @@ final class ArchiveRequests {
             encoder.dayNumber(file.day().dayNumber())
                     .sealTimeNs(file.day().sealTimeNs())
                     .epochDay((int) file.date().toEpochDay())
+                    .closeTimeNs(day.closeTimeNs())
                     .fileSize(file.size())
                     .removed(Messages.toFlag(day.isRemoved()))
                     .damaged(Messages.toFlag(day.isDamaged()))
