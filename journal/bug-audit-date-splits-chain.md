@@ -8,10 +8,11 @@
 **Cause:** The reject stores no OrderID, and a report has only the last ClOrdID. Only the earlier date's file ties A to the order.
 
 **Fix:** If a response of the date names a ClOrdID whose order the date does not give, the selector also reads the seven days before it.
+That first version still split a chain from eight days earlier. The search now grows fourfold until the ClOrdID is found, the days include
+the selected order's acknowledgement, or the archive ends. If earlier days are needed and absent, the command names that and exits with 1.
+An OrderID in each reject would be cheaper, but would help only new data, and a gateway may not know the order.
 
-**Limit:** An older or moved file is not read. A broker's wrong ClOrdID looks the same, and would make each such audit read the whole archive.
-An OrderID from the gateway in each reject would end the limit for new data. That needs a new field, and was not tried.
+**Test:** `AuditCommandTest`. The reproduction holds on real processes.
 
-**Test:** `AuditCommandTest`, with an expected failure for the limit. The reproduction holds on real processes.
-
-**Cost:** Such an audit reads up to seven more days five times each, and fails if one of them is damaged.
+**Cost:** Such an audit reads each searched day about seven times, and fails if one of them is damaged. An audit of a ClOrdID that got 380=4
+and that no order ever had searches the whole archive.

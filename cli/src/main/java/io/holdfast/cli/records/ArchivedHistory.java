@@ -29,9 +29,6 @@ final class ArchivedHistory {
     /** Bounds the search for a gateway that has never returned. */
     private static final int MAX_LATER_DAY_COUNT = 7;
 
-    /** Bounds the search for a ClOrdID that no order ever had. */
-    private static final int MAX_EARLIER_DAY_COUNT = 7;
-
     private final DateReader reader;
     private final SessionIdentities sessions;
     private final FailoverIndex failovers;
@@ -85,10 +82,10 @@ final class ArchivedHistory {
         }
     }
 
-    /** Returns the session's messages of the consecutive days before the date, if {@code archive} has any. */
-    Optional<ArchivedHistory> openEarlierDays(Archive archive) {
-        int firstDayNumber = reader.getFiles().getFirst().day().dayNumber();
-        List<ArchiveFile> files = archive.listFilesAfter(firstDayNumber - MAX_EARLIER_DAY_COUNT - 1).stream()
+    /** Returns the session's messages of at most {@code maxDayCount} consecutive days before the date, if {@code archive} has any. */
+    Optional<ArchivedHistory> openEarlierDays(Archive archive, int maxDayCount) {
+        int firstDayNumber = getFirstDayNumber();
+        List<ArchiveFile> files = archive.listFilesAfter(firstDayNumber - maxDayCount - 1).stream()
                 .filter(file -> file.day().dayNumber() < firstDayNumber)
                 .toList();
         SessionIdentities earlierSessions = new SessionIdentities();
@@ -97,6 +94,10 @@ final class ArchivedHistory {
                 .findFirst()
                 .map(earlierReader ->
                         new ArchivedHistory(earlierReader, earlierSessions, new FailoverIndex(), senderCompId));
+    }
+
+    int getFirstDayNumber() {
+        return reader.getFiles().getFirst().day().dayNumber();
     }
 
     LongStream listCloseTimesNs(CloseTimes closeTimes) {

@@ -8,6 +8,7 @@ import io.holdfast.cli.operator.StoredMessage;
 import io.holdfast.engine.archive.ArchiveFile;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Parameters;
         name = "audit",
         description = "Print the retained or archived messages of a session or of one order, as FIX or JSON lines.")
 public final class AuditCommand implements Runnable {
+    private static final int FIRST_SEARCH_DAY_COUNT = 7;
+    private static final int SEARCH_GROWTH_FACTOR = 4;
+
     @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
     private String senderCompId = "";
 
@@ -112,17 +116,29 @@ public final class AuditCommand implements Runnable {
     /** A response may name a GTC order by a ClOrdID that only the messages of earlier days tie to that order. */
     private OrderSelector createDateSelector(Archive archive, List<ArchivedHistory> histories) {
         OrderSelector selector = createArchiveSelector(archive, histories);
-        ArchivedHistory earlierDays = selector.hasUnboundClOrdIds()
-                ? histories.getFirst().openEarlierDays(archive).orElse(null)
-                : null;
-        if (earlierDays == null) {
-            return selector;
+        Set<String> unboundClOrdIds = selector.getUnboundClOrdIds();
+        ArchivedHistory firstHistory = histories.getFirst();
+        int firstDayNumber = firstHistory.getFirstDayNumber();
+        boolean needsEarlierDays = !unboundClOrdIds.isEmpty();
+        for (int dayCount = FIRST_SEARCH_DAY_COUNT; needsEarlierDays; dayCount *= SEARCH_GROWTH_FACTOR) {
+            ArchivedHistory earlierDays =
+                    firstHistory.openEarlierDays(archive, dayCount).orElse(null);
+            if (earlierDays == null) {
+                break;
+            }
+            selector = createArchiveSelector(
+                    archive,
+                    Stream.concat(Stream.of(earlierDays), histories.stream()).toList());
+            readRecords(earlierDays::readMessages, selector::isSelected);
+            firstDayNumber = earlierDays.getFirstDayNumber();
+            needsEarlierDays = firstDayNumber == firstHistory.getFirstDayNumber() - dayCount
+                    && selector.dependsOnEarlierMessages(unboundClOrdIds);
         }
-        OrderSelector extendedSelector = createArchiveSelector(
-                archive,
-                Stream.concat(Stream.of(earlierDays), histories.stream()).toList());
-        readRecords(earlierDays::readMessages, extendedSelector::isSelected);
-        return extendedSelector;
+        if (selector.dependsOnEarlierMessages(unboundClOrdIds) && (firstDayNumber > 0 || selector.hasEarlierOrders())) {
+            trailCheck.addDoubt("a reject or notice may name this order by a ClOrdID from before day " + firstDayNumber
+                    + ", and this archive lacks the day before it");
+        }
+        return selector;
     }
 
     private OrderSelector createArchiveSelector(Archive archive, List<ArchivedHistory> histories) {

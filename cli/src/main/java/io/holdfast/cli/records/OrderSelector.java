@@ -1,7 +1,9 @@
 package io.holdfast.cli.records;
 
 import io.holdfast.cli.records.OrderResolver.OrderKey;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +14,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages of the orders that ever had a ClOrdID, or of the order with an OrderID. Either may be null. */
@@ -36,6 +37,9 @@ final class OrderSelector {
 
     /** The ClOrdIDs by which a response names its order, and whose order the trail does not give. */
     private final Set<String> unboundClOrdIds = new HashSet<>();
+
+    private long firstAcknowledgedOrderId = Long.MAX_VALUE;
+    private boolean hasEarlierOrders;
 
     OrderSelector(@Nullable String clOrdId, @Nullable Long orderId) {
         this.clOrdId = clOrdId;
@@ -62,9 +66,28 @@ final class OrderSelector {
         }
     }
 
-    /** Tells, after {@link #findOrderIds}, whether messages from before the trail may change the selection. */
-    boolean hasUnboundClOrdIds() {
-        return !unboundClOrdIds.isEmpty();
+    Set<String> getUnboundClOrdIds() {
+        return unboundClOrdIds;
+    }
+
+    /** Tells, after {@link #findOrderIds}, whether messages from before the trail may tie one of {@code clOrdIds} to the selection. */
+    boolean dependsOnEarlierMessages(Set<String> clOrdIds) {
+        if (Collections.disjoint(clOrdIds, unboundClOrdIds)) {
+            return false;
+        }
+        if (orderId != null) {
+            return orderId < firstAcknowledgedOrderId;
+        }
+        return namedOrders.isEmpty()
+                || namedOrders.stream()
+                        .anyMatch(order -> order.orderId() == 0
+                                ? unboundClOrdIds.contains(order.clOrdId())
+                                : order.orderId() < firstAcknowledgedOrderId);
+    }
+
+    /** Tells, if {@link #dependsOnEarlierMessages}, whether the trail has a report of a GTC order that was acknowledged before it. */
+    boolean hasEarlierOrders() {
+        return hasEarlierOrders;
     }
 
     /** Takes every message in order, because a BusinessMessageReject names its order only by an earlier ClOrdID. */
@@ -81,7 +104,6 @@ final class OrderSelector {
     /** The first report with a ClOrdID decides. OrderIDs rise, so an earlier order has a lower one than every acknowledged one. */
     private void findEarlierOrders(Consumer<Consumer<AuditRecord>> pass) {
         Set<String> unseenClOrdIds = new HashSet<>(trackedClOrdIds);
-        MutableLong firstOrderId = new MutableLong(Long.MAX_VALUE);
         pass.accept(createUnboundClOrdIdFinder().andThen(record -> {
             List<String> clOrdIds = record.listClOrdIds();
             if (!record.isReport() || clOrdIds.isEmpty()) {
@@ -89,9 +111,11 @@ final class OrderSelector {
             }
             long reportOrderId = record.getOrderId();
             if (record.wrapReport().execType() == EXEC_TYPE_NEW) {
-                firstOrderId.value = Math.min(firstOrderId.value, reportOrderId);
+                firstAcknowledgedOrderId = Math.min(firstAcknowledgedOrderId, reportOrderId);
             }
-            if (unseenClOrdIds.remove(clOrdIds.getLast()) && reportOrderId != 0 && reportOrderId < firstOrderId.value) {
+            boolean isEarlierOrder = reportOrderId != 0 && reportOrderId < firstAcknowledgedOrderId;
+            hasEarlierOrders |= isEarlierOrder && record.wrapReport().timeInForce() == TimeInForce.GOOD_TILL_CANCEL;
+            if (unseenClOrdIds.remove(clOrdIds.getLast()) && isEarlierOrder) {
                 earlierOrderIdsByClOrdId.put(clOrdIds.getLast(), reportOrderId);
             }
             unseenClOrdIds.remove(clOrdIds.getFirst());

@@ -11,10 +11,15 @@ final class TrailCheck {
 
     private final List<TrailAmender> amenders = new ArrayList<>();
     private final List<String> uncertainSeqNums = new ArrayList<>();
+    private final List<String> otherDoubts = new ArrayList<>();
     private long unnamedCount;
 
     void addAmender(TrailAmender amender) {
         amenders.add(amender);
+    }
+
+    void addDoubt(String description) {
+        otherDoubts.add(description);
     }
 
     void addPrintedMessage(StoredMessage message) {
@@ -37,6 +42,7 @@ final class TrailCheck {
                     + (unnamedCount == 0 ? "" : " and " + unnamedCount + " more")
                     + " under the first number printed for each");
         }
+        doubts.addAll(otherDoubts);
         if (!doubts.isEmpty()) {
             throw new CommandException("the trail is in doubt: " + String.join("; ", doubts));
         }

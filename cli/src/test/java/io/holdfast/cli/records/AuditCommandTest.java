@@ -17,7 +17,6 @@ import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
-import io.holdfast.testsupport.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.LocalDate;
@@ -34,10 +33,11 @@ import picocli.CommandLine;
 
 /** On day 0, the GTC order 1 is entered as A and replaced by B. A later day has a refused status request for A. */
 class AuditCommandTest {
-    private static final int DAY_COUNT = 9;
+    private static final int DAY_COUNT = 31;
 
     private final List<Item> items = new ArrayList<>();
     private CloseTimes closeTimes = CloseTimes.UNKNOWN;
+    private int firstDayNumber;
 
     private record Item(int dayNumber, UnsafeBuffer message) {}
 
@@ -47,7 +47,7 @@ class AuditCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 7})
+    @ValueSource(ints = {1, 7, 8, 30})
     void followsClOrdIdThatWasReplacedOnEarlierDate(int dayNumber) {
         addStatusReject(dayNumber);
         addReport(dayNumber, RequestType.NONE, 'F', "B", "");
@@ -91,13 +91,32 @@ class AuditCommandTest {
     }
 
     @Test
-    void followsClOrdIdThatWasReplacedEightDaysEarlier() {
-        addStatusReject(8);
-        addReport(8, RequestType.NONE, 'F', "B", "");
+    void namesDoubtIfTheDayOfTheReplaceIsMoved() {
+        firstDayNumber = 1;
+        addStatusReject(30);
+        addReport(30, RequestType.NONE, 'F', "B", "");
 
-        List<String> msgTypes = listMsgTypes(8, "--order-id=1");
+        for (String option : List.of("--order-id=1", "--cl-ord-id=A", "--cl-ord-id=B")) {
+            assertThatThrownBy(() -> listMsgTypes(30, option)).hasMessageContaining("ClOrdID from before day 1");
+        }
+    }
 
-        KnownIssue.expectFailure("chain", () -> assertThat(msgTypes).as("chain").containsExactlyInAnyOrder("j", "8"));
+    @Test
+    void endsSearchAtTheAcknowledgementOfTheSelectedOrder() {
+        firstDayNumber = 1;
+        addReport(20, RequestType.NEW_ORDER, '0', "C", "").orderId(2);
+        addStatusReject(30);
+        addReport(30, RequestType.NONE, 'F', "C", "").orderId(2);
+
+        assertThat(listMsgTypes(30, "--order-id=2")).containsExactly("8");
+        assertThat(listMsgTypes(30, "--cl-ord-id=C")).containsExactly("8");
+    }
+
+    @Test
+    void printsRejectOfClOrdIdThatNoDayHas() {
+        addStatusReject(30, "UNKNOWN");
+
+        assertThat(listMsgTypes(30, "--cl-ord-id=UNKNOWN")).containsExactly("j");
     }
 
     private List<String> listMsgTypes(int dayNumber, String option) {
@@ -134,6 +153,10 @@ class AuditCommandTest {
     }
 
     private BusinessRejectEncoder addStatusReject(int dayNumber) {
+        return addStatusReject(dayNumber, "A");
+    }
+
+    private BusinessRejectEncoder addStatusReject(int dayNumber, String clOrdId) {
         new NumberedRunEncoder()
                 .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
                 .firstSeqNum(4)
@@ -142,7 +165,7 @@ class AuditCommandTest {
                 .wrapAndApplyHeader(addItem(dayNumber), 0, new MessageHeaderEncoder())
                 .transactTimeNs(TimeUnit.DAYS.toNanos(dayNumber))
                 .refMsgType("H")
-                .refId("A");
+                .refId(clOrdId);
     }
 
     private static DayId createDayId(int dayNumber) {
@@ -163,7 +186,7 @@ class AuditCommandTest {
 
         @Override
         public List<ArchiveFile> listFilesAfter(int dayNumber) {
-            return IntStream.range(Math.max(0, dayNumber + 1), DAY_COUNT)
+            return IntStream.range(Math.max(firstDayNumber, dayNumber + 1), DAY_COUNT)
                     .mapToObj(number -> new ArchiveFile(createDayId(number), LocalDate.ofEpochDay(number), 0))
                     .toList();
         }
