@@ -8,7 +8,11 @@
 **Cause:** `ArchivedSessions` starts at cluster version 3, and its first definitions apply to every earlier report.
 
 **Not fixed.** The earlier state has only the current definition, and a report does not store its firm, so the former firm is lost.
-A drop copy's first report could be read from its stream. The activation would need that disk read before it writes the definition, and
-the files that 0fc5799f has written would stay wrong. That was not tried.
+Two histories, with the move before and after the trade, give the same state.
 
-**Test:** `ImportedSessionsTest` is expected to fail.
+**The drop copy's trail** now names the doubt and exits with 1. An answer to an order, cancel or replace without a receive time is from before cluster version 3, which also
+marks the files that 0fc5799f has written. An exact trail would need the drop copy's stream, which those files lack.
+
+**Test:** `AuditCommandTest.namesDoubtOnlyForCopiesFromBeforeClusterVersion3`. `ImportedSessionsTest` is expected to fail.
+
+**Cost:** That audit also exits with 1 if no definition had changed.

@@ -5,6 +5,7 @@ import io.holdfast.cli.operator.StoredMessage;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -40,6 +41,7 @@ final class ArchivedHistory {
     private final long baseReportIndex;
 
     private boolean isComplete;
+    private boolean hasUnknownCopies;
 
     /** Runs the first pass, which also fills {@code sessions} and {@code failovers}. */
     ArchivedHistory(DateReader reader, SessionIdentities sessions, FailoverIndex failovers, String senderCompId) {
@@ -128,6 +130,11 @@ final class ArchivedHistory {
         return isComplete;
     }
 
+    /** Tells whether the session is a drop copy, and the date has reports from before the first stored definitions. */
+    boolean hasUnknownCopies() {
+        return hasUnknownCopies;
+    }
+
     private void addNumbering(TrailMerger.Numbering numbering) {
         if (numbering instanceof TrailMerger.Run run
                 && !numberings.isEmpty()
@@ -181,6 +188,9 @@ final class ArchivedHistory {
                 }
                 case ReportDecoder.TEMPLATE_ID -> {
                     report.wrapAndApplyHeader(message, 0, header);
+                    hasUnknownCopies |= isOfDay
+                            && precedesVersion3()
+                            && findDropCopy(sessionId).isPresent();
                     if (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId) {
                         reportCount++;
                         if (isOfDay) {
@@ -227,10 +237,20 @@ final class ArchivedHistory {
                     new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, run.runIndex(), body)));
         }
 
+        private boolean precedesVersion3() {
+            return switch (report.requestType()) {
+                case NEW_ORDER, CANCEL, REPLACE -> Receipt.readReceipt(report) == Receipt.NONE;
+                default -> false;
+            };
+        }
+
+        private Optional<SessionIdentity> findDropCopy(int sessionId) {
+            return sessions.findIdentity(sessionId, report.execId()).filter(SessionIdentity::isDropCopy);
+        }
+
         private boolean isReportFor(int sessionId) {
             return report.sessionId() == sessionId
-                    || sessions.findIdentity(sessionId, report.execId())
-                            .filter(SessionIdentity::isDropCopy)
+                    || findDropCopy(sessionId)
                             .filter(session ->
                                     Messages.isOrderEvent(report) && session.isDropCopyOf(sessions.getOwner(report)))
                             .isPresent();

@@ -104,6 +104,10 @@ public final class AuditCommand implements Runnable {
             history.addLaterAmendments(archive);
             trailCheck.addAmender(history.getAmender());
         }
+        if (histories.stream().anyMatch(ArchivedHistory::hasUnknownCopies)) {
+            trailCheck.addDoubt(
+                    "the copies from before cluster version 3 follow the session definitions at the upgrade");
+        }
         printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));

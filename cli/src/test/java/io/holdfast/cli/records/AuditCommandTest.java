@@ -9,6 +9,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -38,6 +39,7 @@ class AuditCommandTest {
     private final List<Item> items = new ArrayList<>();
     private CloseTimes closeTimes = CloseTimes.UNKNOWN;
     private int firstDayNumber;
+    private boolean isDropCopy;
 
     private record Item(int dayNumber, UnsafeBuffer message) {}
 
@@ -119,6 +121,17 @@ class AuditCommandTest {
         assertThat(listMsgTypes(30, "--cl-ord-id=UNKNOWN")).containsExactly("j");
     }
 
+    @Test
+    void namesDoubtOnlyForCopiesFromBeforeClusterVersion3() {
+        addReport(1, RequestType.CANCEL, '4', "C", "B").lastPrice(Receipt.packReceipt(TimeUnit.DAYS.toNanos(1), 0));
+        assertThat(listMsgTypes(0, "--order-id=1")).containsExactly("8", "8");
+
+        isDropCopy = true;
+
+        assertThatThrownBy(() -> listMsgTypes(0, "--order-id=1")).hasMessageContaining("definitions at the upgrade");
+        assertThat(listMsgTypes(1, "--order-id=1")).containsExactly("8");
+    }
+
     private List<String> listMsgTypes(int dayNumber, String option) {
         AuditCommand command = CommandLine.populateCommand(new AuditCommand(), "S1", option);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -193,7 +206,7 @@ class AuditCommandTest {
 
         @Override
         public boolean readDay(ArchiveFile file, SessionIdentities sessions, ItemDecoder.ItemHandler handler) {
-            sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
+            sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, isDropCopy, false));
             items.stream()
                     .filter(item -> item.dayNumber() == file.day().dayNumber())
                     .forEach(item -> handler.onItem(item.message(), /* isOfDay= */ true));
