@@ -7,8 +7,10 @@ return, `audit` printed 148 rejects that the broker never got, and exited with 0
 
 **Cause:** An `UnclosedEpoch` covers messages that were sent without a record, and not those that were recorded and not sent.
 
-**Not fixed.** A crash just before the write and one just after it leave the same journal, so the trail cannot be exact. It could name the doubt.
-No record says how far the socket was written, so that doubt would cover every response after the last one that the broker had confirmed,
-and every crash in an outage would end in exit code 1. A narrow doubt needs a record of the written number after each write. Neither was built or tried.
+**Fix:** A crash just before the write and one just after it leave the same journal, so the trail cannot be exact. The last `UnclosedEpoch` of an epoch
+without a closing record now begins at its first late notice or reject. `audit` names those that it prints, and exits with 1.
+A record of the written number after each write would narrow the doubt, but not end it.
 
-**Test:** `TrailAmendmentTest.marksLastRecordOfCrashedGatewayAsInDoubt` is expected to fail.
+**Test:** `TrailAmendmentTest.marksLastRecordOfCrashedGatewayAsInDoubt`, `TrailAmenderTest.doubtsLateResponsesOnlyWithinTheirUnclosedEpoch` and `AuditAfterTakeoverTest`.
+
+**Cost:** One state field of cluster version 4. After such a crash and move, `audit` also exits with 1 if the broker got every response.

@@ -1232,7 +1232,7 @@
   </sbe:message>
 
   <!-- In the report store: an epoch has no closing record, and may have written messages without a record under the numbers from firstSeqNum
-       and below endSeqNum. It replaces the epoch's earlier UnclosedEpoch. -->
+       and below endSeqNum, or not have written its LateRuns among them. It replaces the epoch's earlier UnclosedEpoch. -->
   <sbe:message name="UnclosedEpoch" id="233" sinceVersion="4">
     <field name="sessionId" id="1" type="int32"/>
     <field name="sessionEpoch" id="2" type="int32"/>

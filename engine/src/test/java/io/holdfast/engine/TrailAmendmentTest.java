@@ -16,7 +16,6 @@ import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import io.holdfast.protocol.sbe.UnsentRangeDecoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,9 +73,7 @@ class TrailAmendmentTest {
         List<String> amendments = listAllAmendments();
 
         assertThat(amendments).startsWith("unclosed 2-?", "late 2+0").hasSize(3);
-        KnownIssue.expectFailure(
-                "numbers in doubt",
-                () -> assertThat(amendments.getLast()).as("numbers in doubt").isEqualTo("unclosed 2-3"));
+        assertThat(amendments.getLast()).as("numbers in doubt").isEqualTo("unclosed 2-3");
     }
 
     @Test

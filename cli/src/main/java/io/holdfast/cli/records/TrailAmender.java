@@ -39,6 +39,9 @@ final class TrailAmender {
     /** Of the reports that a reset has numbered again although an earlier number is not proven unsent. */
     private final Set<Long> renumberedIndexes = new HashSet<>();
 
+    /** The notices and rejects from the journal of a crashed gateway. */
+    private final Set<StoredMessage> uncertainResponses = new HashSet<>();
+
     private boolean isSealed;
     private boolean hasUnindexedReports;
 
@@ -55,6 +58,7 @@ final class TrailAmender {
                 if (run.sessionId() == sessionId
                         && (isOfDay || run.reportCount() > 0 || unclosedEpochs.awaitsRecords(run.sessionEpoch()))) {
                     lateRuns.add(run);
+                    unclosedEpochs.addLateRun(run);
                 }
             }
             case UnsentRangeDecoder.TEMPLATE_ID -> {
@@ -93,6 +97,7 @@ final class TrailAmender {
     /** Tells whether the broker may not have got a line that {@link #readMessages} has passed on for {@code message}. */
     boolean isInDoubt(StoredMessage message) {
         return renumberedIndexes.contains(message.reportIndex())
+                || (!message.isReport() && uncertainResponses.contains(message))
                 || unsentRanges.stream().anyMatch(range -> coversMessage(range, message, UnsentNumbers.EPOCH_OF_SEAL));
     }
 
@@ -204,8 +209,11 @@ final class TrailAmender {
             if (run.reportCount() == 0) {
                 DirectBuffer body = new UnsafeBuffer();
                 run.sbeRewind().wrapBody(body);
-                passIfSent(
-                        new StoredMessage(run.firstSeqNum(), 0, false, run.nextRunIndex(), body), run.sessionEpoch());
+                StoredMessage response = new StoredMessage(run.firstSeqNum(), 0, false, run.nextRunIndex(), body);
+                if (unclosedEpochs.mayBeUnsent(run)) {
+                    uncertainResponses.add(response);
+                }
+                passIfSent(response, run.sessionEpoch());
             }
             streamReportIndexes(run).forEach(index -> {
                 DirectBuffer report = lateReportsByIndex.get(index);

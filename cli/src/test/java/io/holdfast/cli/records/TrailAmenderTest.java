@@ -49,6 +49,20 @@ class TrailAmenderTest {
     }
 
     @Test
+    void doubtsLateResponsesOnlyWithinTheirUnclosedEpoch() {
+        addLateRun(/* epoch= */ 1, /* nextRunIndex= */ 0, 2, 1, 0);
+        addAmendment(beginUnclosedEpoch(2).endSeqNum(3).buffer());
+        addLateRun(/* epoch= */ 2, /* nextRunIndex= */ 0, 102, 1, 0);
+        addAmendment(beginUnclosedEpoch(103).sessionEpoch(2).endSeqNum(103).buffer());
+        List<String> lines = new ArrayList<>();
+
+        amender.readMessages(_ -> {}, message -> lines.add(message.seqNum() + " " + amender.isInDoubt(message)));
+
+        assertThat(lines).containsExactly("2 true", "102 false");
+        assertThat(amender.describeGaps()).isEmpty();
+    }
+
+    @Test
     void ignoresUnclosedEpochOfPreviousDaysSeal() {
         amender.addAmendment(encodeUnclosedEpoch(2, /* isStoredAtSeal= */ true), 0, /* isOfDay= */ true);
 

@@ -22,7 +22,8 @@ public final class FencedEpochs {
     private static final int LAST_REPORT_INDEX = 6;
     private static final int OUTAGE_PHASE = 7;
     private static final int AWAITS_RECORDS = 8;
-    private static final int ENTRY_SIZE = 9;
+    private static final int FIRST_RESPONSE_SEQ_NUM = 9;
+    private static final int ENTRY_SIZE = 10;
 
     /** Of one session. */
     private static final int MAX_ENTRY_COUNT = 256;
@@ -50,7 +51,8 @@ public final class FencedEpochs {
         entries.appendElement(sessionId, endRun);
         entries.appendElement(sessionId, streams.getLastReportIndex(sessionId));
         entries.appendElement(sessionId, table.outagePhases.getPhase(sessionId));
-        long endIndex = entries.appendElement(sessionId, awaitsRecords ? 1 : 0);
+        entries.appendElement(sessionId, awaitsRecords ? 1 : 0);
+        long endIndex = entries.appendElement(sessionId, SessionNumbering.MAX_SEQ_NUM);
         entries.trimList(sessionId, endIndex - MAX_ENTRY_COUNT * ENTRY_SIZE);
     }
 
@@ -81,7 +83,9 @@ public final class FencedEpochs {
                 index += ENTRY_SIZE) {
             if (entries.getElement(sessionId, index + OWNER_CLIENT_ID) == clientId) {
                 Frontier frontier = new Frontier(sessionId, index);
-                frontier.finishEpoch(isJournalComplete ? frontier.computeEndSeqNum() : SessionNumbering.MAX_SEQ_NUM);
+                frontier.finishEpoch(
+                        frontier.computeFirstSeqNum(),
+                        isJournalComplete ? frontier.computeEndSeqNum() : SessionNumbering.MAX_SEQ_NUM);
             }
         }
     }
@@ -115,15 +119,21 @@ public final class FencedEpochs {
                 record.wrapBody(body);
                 if (body.capacity() > 0) {
                     storeRun(/* reportCount= */ 0, /* isPossResend= */ false, NO_PENDING_STATUS, body);
+                    setField(FIRST_RESPONSE_SEQ_NUM, computeFirstSeqNum());
                 }
                 setField(NEXT_SEQ_NUM, expectedSeqNum + 1);
             }
             if (record.closesSession() == Flag.TRUE) {
                 UnsentNumbers.findSummary(record)
                         .ifPresent(summary -> storeUnsentRange(summary.firstUnwrittenSeqNum()));
-                finishEpoch(getField(NEXT_SEQ_NUM));
+                finishEpoch(getField(NEXT_SEQ_NUM), getField(NEXT_SEQ_NUM));
                 setField(OWNER_CLIENT_ID, SessionListener.NO_CLIENT);
             }
+        }
+
+        /** A notice or reject leaves after its record, so a crash may have kept any late one from the socket. */
+        long computeFirstSeqNum() {
+            return Math.min(getField(FIRST_RESPONSE_SEQ_NUM), getField(NEXT_SEQ_NUM));
         }
 
         /** Only a report leaves before its record, and none does in an outage. */
@@ -132,14 +142,14 @@ public final class FencedEpochs {
             return getField(NEXT_SEQ_NUM) + (OutagePhases.isOutagePhase(getField(OUTAGE_PHASE)) ? 0 : reportCount);
         }
 
-        void finishEpoch(long endSeqNum) {
+        void finishEpoch(long firstSeqNum, long endSeqNum) {
             if (getField(AWAITS_RECORDS) != 0) {
                 setField(AWAITS_RECORDS, 0);
                 int length = amendments.encodeUnclosedEpoch(
                         sessionId,
                         (int) getField(EPOCH),
                         (int) getField(OWNER_CLIENT_ID),
-                        getField(NEXT_SEQ_NUM),
+                        firstSeqNum,
                         endSeqNum,
                         /* awaitsRecords= */ false);
                 amendments.storeAmendment(sessionId, length);

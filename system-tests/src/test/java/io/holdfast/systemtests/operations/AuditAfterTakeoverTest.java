@@ -46,11 +46,12 @@ class AuditAfterTakeoverTest {
         assertThat(runAudit().assertExitCode(1)).contains("that only its journal has");
         cluster.startAllNodes();
 
-        assertThat(readAudit()).isEqualTo(receivedMessages);
+        assertThat(readUncertainAudit()).isEqualTo(receivedMessages);
         runCommand(cluster, "close-day").assertExitCode(0);
         ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
         archive.waitForFiles(days -> days);
-        assertThat(readAudit("--date=" + archive.listDays().getLast().file().date()))
+        assertThat(readUncertainAudit(
+                        "--date=" + archive.listDays().getLast().file().date()))
                 .isEqualTo(receivedMessages);
     }
 
@@ -59,7 +60,8 @@ class AuditAfterTakeoverTest {
         moveToBackupInOutage(/* isReset= */ false);
         closeDaysAroundReturnOfGateway(directory);
 
-        assertThat(readAudit("--date=2020-01-01", "--archive=" + directory)).isEqualTo(receivedMessages);
+        assertThat(readUncertainAudit("--date=2020-01-01", "--archive=" + directory))
+                .isEqualTo(receivedMessages);
     }
 
     @Test
@@ -81,7 +83,8 @@ class AuditAfterTakeoverTest {
         runCommand(cluster, "close-day").assertExitCode(0);
         archive.waitForFiles(days -> days);
         cluster.startAllNodes();
-        TestCluster.waitUntil("the journal is committed", () -> runAudit().exitCode() == 0);
+        TestCluster.waitUntil(
+                "the journal is committed", () -> !runAudit().output().contains("only its journal"));
         runCommand(cluster, "close-day").assertExitCode(0);
 
         // Only a file's name has its date.
@@ -102,10 +105,7 @@ class AuditAfterTakeoverTest {
 
         String output = runAudit().assertExitCode(1);
         assertThat(output).containsPattern("gateway-0 may have sent messages from 34=\\d+ on without a record");
-        List<String> messages = output.lines()
-                .filter(line -> line.startsWith("8="))
-                .map(AuditAfterResetTest::removeSendingTime)
-                .toList();
+        List<String> messages = parseMessages(output);
         KnownIssue.expectFailure(
                 "audit trail", () -> assertThat(messages).as("audit trail").isEqualTo(receivedMessages));
     }
@@ -177,6 +177,23 @@ class AuditAfterTakeoverTest {
         String[] arguments = Stream.concat(Stream.of("audit", session.senderCompId()), Stream.of(options))
                 .toArray(String[]::new);
         return runCommand(cluster, arguments);
+    }
+
+    /** No record says whether the killed gateway wrote the responses in its journal. */
+    private List<String> readUncertainAudit(String... options) {
+        String output = runAudit(options).assertExitCode(1);
+        assertThat(output.lines().filter(line -> !line.startsWith("8=")))
+                .singleElement()
+                .asString()
+                .matches(".*in doubt: the broker may not have got 34=[^;]*");
+        return parseMessages(output);
+    }
+
+    private static List<String> parseMessages(String output) {
+        return output.lines()
+                .filter(line -> line.startsWith("8="))
+                .map(AuditAfterResetTest::removeSendingTime)
+                .toList();
     }
 
     private List<String> readAudit(String... options) {
