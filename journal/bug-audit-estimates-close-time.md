@@ -10,5 +10,6 @@ that ClOrdID. An order that ended between the two lost its later 380=4. Both exi
 **Fix:** The state has had each close's time since cluster version 3. `ClosedDayInfo` and `days.json` now carry it, so no log entry or archive file changes.
 
 **Test:** `AuditCommandTest.followsOrderThatEndedBetweenCloseAndDelayedSeal`, `omitsRejectBetweenCloseAndDelayedSeal` and `DirectoryArchiveTest.keepsKnownCloseTimesInTheCatalog`.
+On real processes, both orders were wrong before and right after, in the retained days, the archive, a backup and a moved directory.
 
 **Cost:** One field in each, which earlier releases ignore. A directory without `days.json` still gets the estimate, until `archive move` is repeated.

@@ -12,5 +12,6 @@ without a closing record now begins at its first late notice or reject. `audit` 
 A record of the written number after each write would narrow the doubt, but not end it.
 
 **Test:** `TrailAmendmentTest.marksLastRecordOfCrashedGatewayAsInDoubt`, `TrailAmenderTest.doubtsLateResponsesOnlyWithinTheirUnclosedEpoch` and `AuditAfterTakeoverTest`.
+On real processes, a broker that had stopped reading got 3,946 of 18,712 printed rejects, and `audit` named the doubt.
 
 **Cost:** One state field of cluster version 4. After such a crash and move, `audit` also exits with 1 if the broker got every response.

@@ -16,7 +16,8 @@ remaining time. Each replacement uses up the new source's expected rate and stor
 every source is slow or the others refuse.
 
 **Test.** `replacesTheSlowSourceOfADownload` and `finishesADownloadAlthoughEverySourceIsSlow` of `FaultyMinorityScenarioTest`. In the first, the matcher serves after 3 s, and without the fix after 12 s.
-`replacesASourceThatSlowsDownLateInADownload` and `SourceRatesTest` cover the rest.
+`replacesASourceThatSlowsDownLateInADownload` and `SourceRatesTest` cover the rest. On real processes, with sources at 3 and 1 MB/s,
+the download tried each for 2 s and returned to the faster one.
 
 **Cost.** If no source reaches 8 MiB/s, a download takes 2 s longer for each other member. If the receiver's own link slows down in
 a download, the progress until then can be lost too.

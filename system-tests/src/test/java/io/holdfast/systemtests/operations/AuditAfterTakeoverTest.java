@@ -83,8 +83,10 @@ class AuditAfterTakeoverTest {
         runCommand(cluster, "close-day").assertExitCode(0);
         archive.waitForFiles(days -> days);
         cluster.startAllNodes();
-        TestCluster.waitUntil(
-                "the journal is committed", () -> !runAudit().output().contains("only its journal"));
+        TestCluster.waitUntil("the journal is committed", () -> {
+            CommandRun audit = runAudit();
+            return audit.exitCode() == 0 || audit.output().contains("in doubt: the broker may not have got");
+        });
         runCommand(cluster, "close-day").assertExitCode(0);
 
         // Only a file's name has its date.
