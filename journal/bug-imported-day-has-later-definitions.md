@@ -13,6 +13,6 @@ Two histories, with the move before and after the trade, give the same state.
 **The drop copy's trail** now names the doubt and exits with 1. An answer to an order, cancel or replace without a receive time is from before cluster version 3, which also
 marks the files that 0fc5799f has written. An exact trail would need the drop copy's stream, which those files lack.
 
-**Test:** `AuditCommandTest.namesDoubtOnlyForCopiesFromBeforeClusterVersion3`. `ImportedSessionsTest` is expected to fail.
+**Test:** `AuditCommandTest.namesDoubtOnlyForReportsFromBeforeClusterVersion3`. `ImportedSessionsTest` is expected to fail.
 
 **Cost:** That audit also exits with 1 if no definition had changed.

@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import io.holdfast.protocol.sbe.UnsentRangeDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,20 @@ class TrailAmendmentTest {
 
         assertThat(amendments).startsWith("unclosed 2-?", "late 2+0").hasSize(3);
         assertThat(amendments.getLast()).as("numbers in doubt").isEqualTo("unclosed 2-3");
+    }
+
+    @Test
+    void marksEpochThatWasFencedBeforeClusterVersion4AsUnclosed() {
+        fixture = new EngineFixture(1, EngineConfig.forSimulation(), ClusterVersion.V3);
+        session = fixture.addSession("F");
+        session.logOn(PRIMARY);
+        session.logOn(BACKUP);
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V4));
+
+        List<String> amendments = listAllAmendments();
+
+        KnownIssue.expectFailure(
+                "amendments", () -> assertThat(amendments).as("amendments").contains("unclosed 2-?"));
     }
 
     @Test

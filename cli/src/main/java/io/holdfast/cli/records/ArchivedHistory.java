@@ -41,7 +41,7 @@ final class ArchivedHistory {
     private final long baseReportIndex;
 
     private boolean isComplete;
-    private boolean hasUnknownCopies;
+    private boolean hasReportsBeforeVersion3;
 
     /** Runs the first pass, which also fills {@code sessions} and {@code failovers}. */
     ArchivedHistory(DateReader reader, SessionIdentities sessions, FailoverIndex failovers, String senderCompId) {
@@ -130,9 +130,9 @@ final class ArchivedHistory {
         return isComplete;
     }
 
-    /** Tells whether the session is a drop copy, and the date has reports from before the first stored definitions. */
-    boolean hasUnknownCopies() {
-        return hasUnknownCopies;
+    /** Tells whether the trail begins before the archive stored numbers, notices, rejects and session definitions. */
+    boolean hasReportsBeforeVersion3() {
+        return hasReportsBeforeVersion3;
     }
 
     private void addNumbering(TrailMerger.Numbering numbering) {
@@ -188,9 +188,10 @@ final class ArchivedHistory {
                 }
                 case ReportDecoder.TEMPLATE_ID -> {
                     report.wrapAndApplyHeader(message, 0, header);
-                    hasUnknownCopies |= isOfDay
+                    hasReportsBeforeVersion3 |= isOfDay
                             && precedesVersion3()
-                            && findDropCopy(sessionId).isPresent();
+                            && (report.sessionId() == sessionId
+                                    || findDropCopy(sessionId).isPresent());
                     if (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId) {
                         reportCount++;
                         if (isOfDay) {

@@ -104,9 +104,9 @@ public final class AuditCommand implements Runnable {
             history.addLaterAmendments(archive);
             trailCheck.addAmender(history.getAmender());
         }
-        if (histories.stream().anyMatch(ArchivedHistory::hasUnknownCopies)) {
+        if (histories.stream().anyMatch(ArchivedHistory::hasReportsBeforeVersion3)) {
             trailCheck.addDoubt(
-                    "the copies from before cluster version 3 follow the session definitions at the upgrade");
+                    "before cluster version 3, it lacks MsgSeqNums, notices and rejects, and drop copies follow the session definitions at the upgrade");
         }
         printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
@@ -173,6 +173,7 @@ public final class AuditCommand implements Runnable {
         readRecords(history, record -> {
             boolean isSelected = selector.isSelected(record);
             pendingStatuses.addRecord(record, isSelected);
+            trailCheck.addMessage(record.message());
             if (isSelected) {
                 isFound.set(true);
                 trailCheck.addPrintedMessage(record.message());

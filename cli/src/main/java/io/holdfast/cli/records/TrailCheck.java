@@ -2,6 +2,7 @@ package io.holdfast.cli.records;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.operator.StoredMessage;
+import io.holdfast.config.MatcherSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,12 +15,27 @@ final class TrailCheck {
     private final List<String> otherDoubts = new ArrayList<>();
     private long unnamedCount;
 
+    /** Of the last numbered message if that has no run index, as before cluster version 4, and otherwise 0. */
+    private long lastUnindexedSeqNum;
+
     void addAmender(TrailAmender amender) {
         amenders.add(amender);
     }
 
     void addDoubt(String description) {
         otherDoubts.add(description);
+    }
+
+    /** Takes every message in order. Before cluster version 4, a skipped lease is the only record of a takeover. */
+    void addMessage(StoredMessage message) {
+        if (message.seqNum() == 0) {
+            return;
+        }
+        if (lastUnindexedSeqNum != 0
+                && message.seqNum() - lastUnindexedSeqNum >= MatcherSettings.DEFAULT.sequenceLease()) {
+            addDoubt("a gateway may have sent messages from 34=" + (lastUnindexedSeqNum + 1) + " on without a record");
+        }
+        lastUnindexedSeqNum = message.runIndex() < 0 ? message.seqNum() : 0;
     }
 
     void addPrintedMessage(StoredMessage message) {

@@ -121,15 +121,16 @@ class AuditCommandTest {
         assertThat(listMsgTypes(30, "--cl-ord-id=UNKNOWN")).containsExactly("j");
     }
 
-    @Test
-    void namesDoubtOnlyForCopiesFromBeforeClusterVersion3() {
-        addReport(1, RequestType.CANCEL, '4', "C", "B").lastPrice(Receipt.packReceipt(TimeUnit.DAYS.toNanos(1), 0));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesDoubtOnlyForReportsFromBeforeClusterVersion3(boolean isCopy) {
+        isDropCopy = isCopy;
+        addReport(1, RequestType.CANCEL, '4', "C", "B")
+                .sessionId(isCopy ? 1 : 0)
+                .lastPrice(Receipt.NONE);
+
         assertThat(listMsgTypes(0, "--order-id=1")).containsExactly("8", "8");
-
-        isDropCopy = true;
-
-        assertThatThrownBy(() -> listMsgTypes(0, "--order-id=1")).hasMessageContaining("definitions at the upgrade");
-        assertThat(listMsgTypes(1, "--order-id=1")).containsExactly("8");
+        assertThatThrownBy(() -> listMsgTypes(1, "--order-id=1")).hasMessageContaining("before cluster version 3");
     }
 
     private List<String> listMsgTypes(int dayNumber, String option) {
@@ -159,6 +160,7 @@ class AuditCommandTest {
                 .orderType(OrderType.LIMIT)
                 .timeInForce(TimeInForce.GOOD_TILL_CANCEL)
                 .orderId(1)
+                .lastPrice(Receipt.packReceipt(TimeUnit.DAYS.toNanos(dayNumber), /* gatewayIndex= */ 1))
                 .transactTimeNs(TimeUnit.DAYS.toNanos(dayNumber))
                 .clOrdId(clOrdId)
                 .origClOrdId(origClOrdId)
@@ -207,6 +209,7 @@ class AuditCommandTest {
         @Override
         public boolean readDay(ArchiveFile file, SessionIdentities sessions, ItemDecoder.ItemHandler handler) {
             sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, isDropCopy, false));
+            sessions.addIdentity(1, -1, new SessionIdentity("S2", "VENUE", "F", FixVersion.FIX_4_4, false, false));
             items.stream()
                     .filter(item -> item.dayNumber() == file.day().dayNumber())
                     .forEach(item -> handler.onItem(item.message(), /* isOfDay= */ true));
