@@ -147,6 +147,8 @@
                   description="Nothing has changed, and the gateway continues with the step OPEN">6</validValue>
       <validValue name="REFUSED_RESET_DUE" sinceVersion="4"
                   description="The Logon continues the numbers from before a scheduled reset">7</validValue>
+      <validValue name="REFUSAL_PENDING" sinceVersion="4"
+                  description="The Logon is invalid, and the session's owner is asked to number its Logout">8</validValue>
     </enum>
     <enum name="LogonStep" encodingType="uint8">
       <validValue name="SINGLE" description="An accepted Logon is final at once, as before version 4">0</validValue>
@@ -156,7 +158,7 @@
     <enum name="LogonResolution" encodingType="uint8">
       <validValue name="ANSWERED" description="The Logon's gateway has released the reply">0</validValue>
       <validValue name="ABANDONED" description="The Logon's gateway will never write the reply">1</validValue>
-      <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner">2</validValue>
+      <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner, whose previous record numbers the Logout">2</validValue>
       <validValue name="REPLYING" description="The Logon's gateway writes the reply once it learns of this commit">3</validValue>
     </enum>
     <!-- The state that holdfast status prints. -->
@@ -739,7 +741,7 @@
     <field name="renumberedReportCount" id="53" type="int64" sinceVersion="4" description="The reports among them"/>
     <field name="handoverLogonId" id="54" type="int64" sinceVersion="4" description="With handoverRequired: the waiting Logon"/>
     <field name="handoverInboundSeqNum" id="55" type="int64" sinceVersion="4" description="Its MsgSeqNum, or 0 for a reset"/>
-    <field name="handoverExpectedSeqNum" id="56" type="int64" sinceVersion="4" description="Its NextExpectedMsgSeqNum, or 0"/>
+    <field name="handoverExpectedSeqNum" id="56" type="int64" sinceVersion="4" description="Its NextExpectedMsgSeqNum, or 0. The maximum int64 for REFUSAL_PENDING"/>
     <field name="sweepPending" id="59" type="Flag" sinceVersion="4" description="Reports of a mass request are still to come"/>
     <field name="epochFloor" id="70" type="int32" sinceVersion="4"
            description="Where the last forced recovery has put the epochs, or 0. It is 0 before cluster version 4"/>

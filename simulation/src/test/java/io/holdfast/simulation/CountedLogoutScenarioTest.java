@@ -110,9 +110,10 @@ class CountedLogoutScenarioTest {
         venue.runForMs(100);
         if (isRefusedAgain) {
             refuseLogon(PRIMARY);
+            assertFillsRepeatOnlyAtBackup(isAtBackup);
+        } else {
+            assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
         }
-
-        assertFillsRepeatOnlyAtBackup(isAtBackup);
     }
 
     @Test
@@ -124,10 +125,25 @@ class CountedLogoutScenarioTest {
         venue.runForMs(100);
         venue.broker.closeConnection();
         venue.runForMs(100);
-        expectedSeqNum = 6;
+        expectedSeqNum = 7;
 
         assertThat(recoverFills(PRIMARY)).isEmpty();
-        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(6);
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"789=0, false", "789=0, true", "789=9, false", "789=9, true"})
+    void deliversTheFillsThatAHealthyGatewayWroteToAnAbandonedConnection(String fields, boolean isAtBackup) {
+        venue.broker.setReadEnabled(false);
+        ScriptedBroker nextConnection = venue.createStandby();
+        nextConnection.tryLogOn(BACKUP, 3, fields);
+        venue.runForMs(100);
+        assertThat(nextConnection.listMessages("35=5")).hasSize(1);
+        expectedSeqNum++;
+        venue.fillOrder(3);
+        venue.runForMs(1000);
+
+        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
     }
 
     @Test

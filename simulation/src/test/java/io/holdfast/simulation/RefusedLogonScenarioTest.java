@@ -50,6 +50,50 @@ class RefusedLogonScenarioTest {
         assertThat(venue.requestOrdStatus()).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 141=N", "3, 789=0", "3, 789=8", "3, 789=99999999"})
+    void numbersTheLogoutLikeAHeartbeatOfTheLiveConnection(int seqNum, String fields) {
+        for (int expectedSeqNum = 3; expectedSeqNum <= 4; expectedSeqNum++) {
+            standby.tryLogOn(BACKUP, seqNum, fields);
+            venue.runForMs(100);
+            assertThat(standby.listMessages("35=5"))
+                    .map(SessionVenue::getSeqNum)
+                    .containsExactly(expectedSeqNum);
+        }
+        venue.runForMs(3000);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertThat(venue.broker.listMessages("35=0")).hasSize(2);
+        assertThat(venue.listAllMessages()).map(SessionVenue::getSeqNum).containsExactly(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void numbersTheLogoutAboveTheLeaseIfTheOwnerDoesNotAnswer() {
+        venue.primary.pause();
+        standby.tryLogOn(BACKUP, 3, "789=0");
+        venue.runForMs(500);
+        assertThat(getSeqNum(standby.listMessages("35=5").getFirst())).isGreaterThan(5_000_000);
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
+    void skipsNoLeaseIfTheLiveConnectionEndsDuringTheRefusal() {
+        for (long delayNs = 0; delayNs < 5 * MILLISECOND_NS; delayNs += MILLISECOND_NS / 20) {
+            standby.tryLogOn(BACKUP, 1, "141=N");
+            venue.simulator.runFor(delayNs);
+            venue.broker.closeConnection();
+            venue.runForMs(100);
+
+            int logoutSeqNum = getSeqNum(standby.listMessages("35=5").getFirst());
+            assertThat(getSeqNum(venue.logOn(PRIMARY))).isBetween(logoutSeqNum + 1, 1000);
+            venue.runForMs(100);
+        }
+    }
+
     @Test
     void keepsTheLiveConnectionIfALogonCommitsAfterItsTimeout() {
         venue.runForMs(10);

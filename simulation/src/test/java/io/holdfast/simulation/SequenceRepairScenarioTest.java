@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -273,6 +274,25 @@ class SequenceRepairScenarioTest {
         assertThat(venue.waitForMessage("150=F")).contains("|97=Y|");
     }
 
+    @Test
+    void repeatsANoticeAtTheOperatorsNumberAfterRefusedLogons() {
+        SessionVenue venue = createVenueWithUndeliveredFillAndNotice();
+        assertThat(venue.trySetSequenceNumbers(100, 50)).isTrue();
+        for (int seqNum = 98; seqNum <= 99; seqNum++) {
+            venue.broker.tryLogOn(PRIMARY, seqNum, "141=N");
+            venue.waitForMessage("35=5");
+        }
+
+        // The broker has counted the Logouts as 50 and 51, the MsgSeqNums of the fill and the notice.
+        venue.broker.tryLogOn(PRIMARY, 100, "789=52");
+        venue.runForMs(1000);
+
+        assertThat(listExecTypes(venue)).contains("F", "4");
+        KnownIssue.expectFailure(
+                "ExecTypes",
+                () -> assertThat(listExecTypes(venue)).as("ExecTypes").contains("6"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 50})
     void numbersUnwrittenRejectsAndNoticesFromTheOperatorsNumber(int seqNum) {
@@ -359,9 +379,27 @@ class SequenceRepairScenarioTest {
 
         int replySeqNum = getSeqNum(venue.logOn(PRIMARY));
 
-        KnownIssue.expectFailure(
-                "the MsgSeqNum of the reply",
-                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThanOrEqualTo(4));
+        assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void numbersEachLogoutOnceAroundACloseWhileTheSessionsGatewayIsDown() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.primary.powerOff();
+        venue.runForMs(1000);
+        List<Integer> logoutSeqNums = new ArrayList<>();
+
+        for (int seqNum = 20; seqNum < 24; seqNum++) {
+            if (seqNum == 22) {
+                venue.closeDay();
+            }
+            venue.broker.tryLogOn(BACKUP, seqNum, "789=0");
+            logoutSeqNums.add(getSeqNum(venue.waitForMessage("35=5")));
+        }
+
+        assertThat(logoutSeqNums).doesNotHaveDuplicates().isSorted();
+        venue.broker.tryLogOn(BACKUP, 1, "141=N");
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isOne();
     }
 
     @Test

@@ -14,7 +14,11 @@ final class HandoverRequests {
 
     private static final int INBOUND_SEQ_NUM = 2;
     private static final int EXPECTED_SEQ_NUM = 3;
-    private static final int COLUMN_COUNT = 4;
+    private static final int SENDING_TIME_NS = 4;
+    private static final int COLUMN_COUNT = 5;
+
+    /** Contradicts the numbers of any owner, which therefore declines. */
+    private static final long REFUSED_EXPECTED_SEQ_NUM = Long.MAX_VALUE;
 
     private final LongTable rows;
 
@@ -28,6 +32,19 @@ final class HandoverRequests {
         rows.setValue(sessionId, LOGON_ID, logon.logonId());
         rows.setValue(sessionId, INBOUND_SEQ_NUM, isReset ? 0 : logon.inboundSeqNum());
         rows.setValue(sessionId, EXPECTED_SEQ_NUM, isReset ? 0 : logon.nextExpectedSeqNum());
+        rows.setValue(sessionId, SENDING_TIME_NS, logon.sendingTimeNs());
+    }
+
+    void markRefused(int sessionId) {
+        rows.setValue(sessionId, EXPECTED_SEQ_NUM, REFUSED_EXPECTED_SEQ_NUM);
+    }
+
+    boolean isRefused(int sessionId) {
+        return rows.getValue(sessionId, EXPECTED_SEQ_NUM) == REFUSED_EXPECTED_SEQ_NUM;
+    }
+
+    long getSendingTimeNs(int sessionId) {
+        return rows.getValue(sessionId, SENDING_TIME_NS);
     }
 
     int getClientId(int sessionId) {

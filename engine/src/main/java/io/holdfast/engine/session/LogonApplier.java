@@ -73,12 +73,13 @@ public final class LogonApplier {
             return;
         }
         long outcomeSeqNum = replySeqNum;
-        if (outcome == LogonOutcome.HANDOVER_PENDING) {
-            requestHandover(clientId, logon);
+        if (outcome == LogonOutcome.HANDOVER_PENDING || outcome == LogonOutcome.REFUSAL_PENDING) {
+            requestHandover(clientId, logon, outcome);
         } else if (outcome == LogonOutcome.REFUSED_INVALID || outcome == LogonOutcome.REFUSED_RESET_DUE) {
+            numbering.withdrawHandoverRequest(clientId, sessionId);
             outcomeSeqNum = numberLogout(clientId, logon, replySeqNum);
         }
-        if (outcome == LogonOutcome.REFUSED_INVALID
+        if ((outcome == LogonOutcome.REFUSED_INVALID || outcome == LogonOutcome.REFUSAL_PENDING)
                 && logon.invalid() != Flag.TRUE
                 && rules.getStep(logon) != LogonStep.SINGLE) {
             // Its numbers are wrong, so they prove no reset.
@@ -153,20 +154,26 @@ public final class LogonApplier {
         numbering.endConnection(sessionId, CLOSED);
     }
 
-    private void requestHandover(int clientId, LogonDecoder logon) {
+    private void requestHandover(int clientId, LogonDecoder logon, LogonOutcome outcome) {
         if (table.version.isAtLeast(ClusterVersion.V4)) {
             table.handoverRequests.setRequest(clientId, logon, rules.isReset(logon));
+        }
+        if (outcome == LogonOutcome.REFUSAL_PENDING) {
+            table.handoverRequests.markRefused(logon.sessionId());
         }
         rows.setFlag(logon.sessionId(), IS_HANDOVER_DUE, true);
         numbering.notifyIfLogoutRequired(logon.sessionId());
     }
 
-    /** The owner has committed its exact numbers just before. */
+    /** The owner has committed a Heartbeat just before. The Logout takes that number, which no report can then have. */
     private void declineHandover(int sessionId, long logonId) {
         if (table.isHandoverRequired(sessionId) && table.handoverRequests.getLogonId(sessionId) == logonId) {
             int clientId = table.handoverRequests.getClientId(sessionId);
             numbering.withdrawHandoverRequest(clientId, sessionId);
-            recordOutcome(sessionId, clientId, logonId, LogonOutcome.REFUSED_INVALID, table.getNextSeqNum(sessionId));
+            table.outOfSequenceLogouts.addLogout(sessionId, table.handoverRequests.getSendingTimeNs(sessionId));
+            countLogoutBeforeReset(sessionId);
+            long logoutSeqNum = table.getNextSeqNum(sessionId) - 1;
+            recordOutcome(sessionId, clientId, logonId, LogonOutcome.REFUSED_INVALID, logoutSeqNum);
         }
     }
 
@@ -203,12 +210,21 @@ public final class LogonApplier {
                 // The engine may count the Logout instead of a report at the operator's number, so those reports
                 // repeat.
                 numbering.restartNumbering(sessionId, logoutSeqNum + 1);
+            } else if (rules.skipsLease(clientId, logon)) {
+                // While a reset is due, logoutCounts has only the Logouts of the new numbering.
+                logoutSeqNum += table.earlyLogoutCounts.getTotalCount(sessionId);
             }
         }
-        if (isVersion4 && directory.resetsAtEndOfDay(sessionId) && !rows.getFlag(sessionId, IS_RESET_DUE)) {
-            table.earlyLogoutCounts.addLogout(sessionId);
+        if (isVersion4) {
+            countLogoutBeforeReset(sessionId);
         }
         return logoutSeqNum;
+    }
+
+    private void countLogoutBeforeReset(int sessionId) {
+        if (directory.resetsAtEndOfDay(sessionId)) {
+            table.earlyLogoutCounts.addLogout(sessionId, rows.getFlag(sessionId, IS_RESET_DUE));
+        }
     }
 
     private boolean isClosed(int sessionId) {

@@ -42,7 +42,10 @@ final class LogonRules {
             return LogonOutcome.ACCEPTED;
         }
         if (logon.invalid() == Flag.TRUE || isNumberedTooLow(logon) || logon.nextExpectedSeqNum() > replySeqNum) {
-            return LogonOutcome.REFUSED_INVALID;
+            if (!canOwnerNumberLogout(clientId, logon)) {
+                return LogonOutcome.REFUSED_INVALID;
+            }
+            return step == LogonStep.CHECK ? LogonOutcome.RESUBMIT : LogonOutcome.REFUSAL_PENDING;
         }
         if (rows.getFlag(sessionId, IS_RESET_DUE) && !isReset(logon)) {
             return LogonOutcome.REFUSED_RESET_DUE;
@@ -50,8 +53,7 @@ final class LogonRules {
         if (step == LogonStep.CHECK) {
             return LogonOutcome.RESUBMIT;
         }
-        boolean canAvoidSkip = skipsLease(clientId, logon) && !rows.getFlag(sessionId, IS_UNTRUSTED);
-        return (canAvoidSkip && logon.awaitsHandover() == Flag.TRUE)
+        return canOwnerAvoidSkip(clientId, logon)
                         || (table.mayHaveHeldRequests(sessionId) && logon.awaitsHeldRequests() == Flag.TRUE)
                 ? LogonOutcome.HANDOVER_PENDING
                 : LogonOutcome.ACCEPTED;
@@ -98,6 +100,19 @@ final class LogonRules {
     boolean precedesAcceptedLogon(LogonDecoder logon) {
         return BrokerClocks.getLatestInstantNs(logon.sendingTimeNs())
                 < rows.getValue(logon.sessionId(), LOGON_SENDING_TIME_NS);
+    }
+
+    private boolean canOwnerAvoidSkip(int clientId, LogonDecoder logon) {
+        return logon.awaitsHandover() == Flag.TRUE
+                && skipsLease(clientId, logon)
+                && !rows.getFlag(logon.sessionId(), IS_UNTRUSTED);
+    }
+
+    private boolean canOwnerNumberLogout(int clientId, LogonDecoder logon) {
+        return getStep(logon) != LogonStep.SINGLE
+                && canOwnerAvoidSkip(clientId, logon)
+                && table.isServed(logon.sessionId())
+                && !table.hasLogoutAboveLease(logon.sessionId());
     }
 
     /** A broker that has reset may be above 1 too, after attempts that failed. */

@@ -272,11 +272,12 @@ public final class SessionTable {
     }
 
     public boolean isHandoverRequired(int sessionId) {
-        return isLogonWaiting(sessionId) && mayHaveUncommittedRecords(sessionId);
+        return rows.getFlag(sessionId, IS_HANDOVER_DUE) && mayHaveUncommittedRecords(sessionId);
     }
 
+    /** A Logon that waits only for the number of its Logout does not count. */
     public boolean isLogonWaiting(int sessionId) {
-        return rows.getFlag(sessionId, IS_HANDOVER_DUE);
+        return rows.getFlag(sessionId, IS_HANDOVER_DUE) && !handoverRequests.isRefused(sessionId);
     }
 
     /** A drop copy gets the expiries of its whole firm, or of the venue. */

@@ -270,6 +270,10 @@ public final class FixSession {
         return nowNs - logoutSentNs;
     }
 
+    public void sendHeartbeat() {
+        messages.sendHeartbeat();
+    }
+
     public void rejectMessage(FixMessage message, SessionRejectReason reason, int refTag) {
         messages.sendReject(message, reason, refTag);
     }

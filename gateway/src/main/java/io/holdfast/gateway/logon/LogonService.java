@@ -218,7 +218,8 @@ public final class LogonService {
                     pending.claim.request().reset());
             scheduler.startSession(
                     new AcceptedLogon(entry, pending.socket, pending.claim.request(), LogonGrant.decodeGrant(state)));
-        } else if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING) {
+        } else if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING
+                || state.logonOutcome() == LogonOutcome.REFUSAL_PENDING) {
             continueHandover(pending, state);
         } else if (state.logonOutcome() == LogonOutcome.RESUBMIT) {
             resubmitLogon(pending);
@@ -368,11 +369,13 @@ public final class LogonService {
 
     /**
      * Submits the Logon again once the owner has closed the session, or will not do so in time, and the reachable held
-     * requests are committed.
+     * requests are committed. A refused Logon does not poll for those, because the poll can close the owner's connection.
      */
     private void continueHandover(PendingLogon pending, SessionStateDecoder state) {
         boolean isClosed = state.handoverRequired() != Flag.TRUE;
-        if (pending.awaitsHeldRequests && state.mayHaveHeldRequests() == Flag.TRUE) {
+        if (state.logonOutcome() == LogonOutcome.HANDOVER_PENDING
+                && pending.awaitsHeldRequests
+                && state.mayHaveHeldRequests() == Flag.TRUE) {
             if (!heldRequests.pollNodes(
                     state.sessionId(), state.ownerClientId(), pending.receivedNs, clock.getNowNs())) {
                 return;

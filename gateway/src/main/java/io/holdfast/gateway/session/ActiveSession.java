@@ -225,11 +225,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             requiredLogout.onSessionState(sessionState);
             massAnswers.onSessionState(sessionState);
             flow.onSessionState(sessionState, outbound.getReportIndex());
-            scheduler.scheduleWork(this);
         } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
             // The broker has left, and its new Logon waits for this epoch's closing record.
             disconnect(DisconnectReason.TAKEN_OVER, false);
         }
+        scheduler.scheduleWork(this);
     }
 
     /** Tells whether a received request may yet be held. With {@code mustDisconnect}, the connection is closed instead. */
@@ -327,6 +327,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             logonGate.open();
             replyTimeNs = clock.getNowNs();
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
+        }
+        if (logonResolver.isDeclineDue()) {
+            // A broker that still uses this connection sees no gap at the MsgSeqNum of the other gateway's Logout.
+            protocol.sendHeartbeat();
+            logonResolver.recordDecline();
         }
         if (socket.isInputSuspended()) {
             socket.processInput();

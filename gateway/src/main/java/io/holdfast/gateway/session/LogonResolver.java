@@ -14,6 +14,7 @@ final class LogonResolver {
     private boolean isResetRevocable;
     private boolean hasAnnouncedReply;
     private long declinedLogonId;
+    private boolean isDeclineDue;
 
     LogonResolver(RecordWriter recordWriter, int sessionId, LogonGrant grant, OutboundSequence outbound) {
         this.recordWriter = recordWriter;
@@ -64,9 +65,19 @@ final class LogonResolver {
         boolean isTooLow = state.handoverInboundSeqNum() != 0 && state.handoverInboundSeqNum() < nextInboundSeqNum;
         if (logonId != declinedLogonId && (isTooLow || state.handoverExpectedSeqNum() > replySeqNum)) {
             declinedLogonId = logonId;
-            outbound.appendWatermark();
-            recordWriter.appendResolution(sessionId, logonId, LogonResolution.DECLINED);
+            isDeclineDue = true;
         }
         return logonId == declinedLogonId;
+    }
+
+    /** A decline waits for this epoch's own reply, because any record completes a reset. */
+    boolean isDeclineDue() {
+        return isDeclineDue && isResolved;
+    }
+
+    /** Must directly follow the record of the session message whose MsgSeqNum the Logout shares. */
+    void recordDecline() {
+        isDeclineDue = false;
+        recordWriter.appendResolution(sessionId, declinedLogonId, LogonResolution.DECLINED);
     }
 }
