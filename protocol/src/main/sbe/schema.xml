@@ -127,6 +127,7 @@
       <validValue name="STORAGE_EXHAUSTED" sinceVersion="3" description="Never stored.">3</validValue>
       <validValue name="OUTCOME_UNKNOWN" sinceVersion="4"
                   description="A change of a subscription that a matcher may have seen.">4</validValue>
+      <validValue name="MALFORMED" sinceVersion="4" description="Replaces a Reject that could not be sent.">5</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">

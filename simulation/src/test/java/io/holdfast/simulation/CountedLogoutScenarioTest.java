@@ -307,7 +307,6 @@ class CountedLogoutScenarioTest {
                         .isEqualTo(3));
     }
 
-    /** 5,000 Rejects exceed the limit of the deferred answers, so the gateway suspends its input. */
     @ParameterizedTest
     @ValueSource(ints = {1, 1000, 5000})
     void sendsTheRejectsAfterTheResend(int rejectCount) {
@@ -420,11 +419,21 @@ class CountedLogoutScenarioTest {
         assertThat(venue.broker.listMessages("35=3")).hasSize(1000);
     }
 
-    @Test
-    void holdsACancelBeyondTheLimitOfTheDeferredRejects() {
-        sendMalformedOrdersInStalledResend(5000);
+    @ParameterizedTest
+    @CsvSource({"5000, false", "9000, true"})
+    void holdsACancelBeyondTheLimitOfTheDeferredRejects(int orderCount, boolean exceedsLimit) {
+        sendMalformedOrdersInStalledResend(orderCount);
 
-        KnownIssue.expectFailure("pending notices", this::assertCancelGetsNotice);
+        assertCancelGetsNotice();
+
+        assertThat(venue.broker.listMessages("35=3")).isEmpty();
+        assertThat(!venue.broker.listMessages("35=j").isEmpty()).isEqualTo(exceedsLimit);
+        venue.endFaults();
+        venue.runForMs(3000);
+        assertThat(venue.broker.listMessages("372=D"))
+                .map(answer -> getField(answer, 45))
+                .hasSize(orderCount)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -442,21 +451,33 @@ class CountedLogoutScenarioTest {
         assertThat(venue.broker.listMessages("112=PROBE")).hasSize(1);
     }
 
-    @Test
-    void sendsADeferredRejectOnTheNextConnection() {
+    @ParameterizedTest
+    @ValueSource(strings = {"close", "drain", "stop", "reset"})
+    void answersTheRequestOfADeferredRejectOnTheNextConnection(String cause) {
         startBlockedResend();
-        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        int orderSeqNum = venue.broker.getNextSeqNum();
+        venue.broker.sendMessage("D", "50=TRADER|" + MALFORMED_ORDER);
+        venue.broker.sendMessage("1", "112=DEFERRED");
+        venue.broker.sendMessage("2", "7=0|16=0");
         venue.runForMs(100);
+        if (cause.equals("drain") || cause.equals("stop")) {
+            endSession(cause);
+            venue.runForMs(17_000);
+        }
         venue.broker.closeConnection();
         venue.runForMs(100);
 
-        assertThat(recoverFills(BACKUP)).hasSize(BACKLOG_FILL_COUNT);
+        if (cause.equals("reset")) {
+            venue.logOnWithReset(BACKUP);
+            venue.runForMs(1000);
+        } else {
+            assertThat(recoverFills(BACKUP)).hasSize(BACKLOG_FILL_COUNT);
+        }
 
-        KnownIssue.expectFailure(
-                "Rejects",
-                () -> assertThat(venue.broker.listMessages("35=3"))
-                        .as("Rejects")
-                        .hasSize(1));
+        assertThat(venue.broker.listMessages("35=j"))
+                .singleElement()
+                .asString()
+                .contains("|57=TRADER|", "|45=" + orderSeqNum + "|372=D|379=BAD|380=0|58=Malformed");
     }
 
     @Test

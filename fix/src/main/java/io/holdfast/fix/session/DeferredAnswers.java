@@ -1,13 +1,19 @@
 package io.holdfast.fix.session;
 
+import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps session messages unnumbered and in order while the broker may have a gap, so that other messages can precede them. */
+/**
+ * Keeps session messages unnumbered and in order while the broker may have a gap, so that other messages can precede them. A request
+ * whose Reject does not fit, or outlasts the connection, gets a BusinessMessageReject instead.
+ */
 final class DeferredAnswers {
-    private static final int MAX_QUEUED_BYTES = 1024 * 1024;
+    private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
     /** Bounds the answers for which the gateway's buffer budget has no room. */
     private static final int MAX_UNRESERVED_BYTES = 64 * 1024;
@@ -19,33 +25,54 @@ final class DeferredAnswers {
     private int queuedBytes;
     private int reservedBytes;
 
-    private record Answer(int msgType, int byteCount, Consumer<FixWriter> bodyWriter) {}
+    private record Answer(
+            int msgType,
+            int byteCount,
+            Consumer<FixWriter> bodyWriter,
+            @Nullable DirectBuffer businessReject) {}
 
     DeferredAnswers(SessionHost host) {
         this.host = host;
     }
 
-    boolean isEmpty() {
-        return answers.isEmpty();
+    /**
+     * @param rejected null if no BusinessMessageReject may replace the Reject
+     * @param copiedBytes the length of the input that {@code bodyWriter} retains
+     */
+    void sendOrDeferReject(@Nullable FixMessage rejected, int copiedBytes, Consumer<FixWriter> bodyWriter) {
+        if (!host.mayBrokerHaveGap()) {
+            sendAll();
+            sendMessage(MsgTypes.REJECT, bodyWriter);
+            return;
+        }
+        DirectBuffer businessReject = rejected == null ? null : host.encodeBusinessReject(rejected);
+        if (isFull()) {
+            sendBusinessReject(businessReject);
+        } else {
+            deferAnswer(MsgTypes.REJECT, copiedBytes, bodyWriter, businessReject);
+        }
     }
 
-    boolean isFull() {
-        return queuedBytes >= MAX_QUEUED_BYTES || queuedBytes - reservedBytes >= MAX_UNRESERVED_BYTES;
-    }
-
-    /** {@code copiedBytes} is the length of the input that {@code bodyWriter} retains. */
-    void sendOrDefer(int msgType, int copiedBytes, Consumer<FixWriter> bodyWriter) {
-        int byteCount = OVERHEAD_BYTES + copiedBytes;
-        answers.add(new Answer(msgType, byteCount, bodyWriter));
-        queuedBytes += byteCount;
+    /** The Heartbeat follows the deferred Rejects, unless it does not fit. */
+    void sendOrDeferHeartbeat(int copiedBytes, Consumer<FixWriter> bodyWriter) {
         sendAllIfDue();
-        if (!isEmpty() && host.tryReserveBytes(byteCount)) {
-            reservedBytes += byteCount;
+        if (answers.isEmpty() || isFull()) {
+            sendMessage(MsgTypes.HEARTBEAT, bodyWriter);
+        } else {
+            deferAnswer(MsgTypes.HEARTBEAT, copiedBytes, bodyWriter, /* businessReject= */ null);
+        }
+    }
+
+    void replaceWithBusinessRejects() {
+        while (!answers.isEmpty()) {
+            Answer answer = answers.remove();
+            releaseBytes(answer);
+            sendBusinessReject(answer.businessReject());
         }
     }
 
     void sendAllIfDue() {
-        if (!isEmpty() && !host.mayBrokerHaveGap()) {
+        if (!answers.isEmpty() && !host.mayBrokerHaveGap()) {
             sendAll();
         }
     }
@@ -68,13 +95,41 @@ final class DeferredAnswers {
         }
     }
 
-    private void sendAnswer(Answer answer) {
+    private boolean isFull() {
+        return queuedBytes >= MAX_QUEUED_BYTES || queuedBytes - reservedBytes >= MAX_UNRESERVED_BYTES;
+    }
+
+    private void deferAnswer(
+            int msgType, int copiedBytes, Consumer<FixWriter> bodyWriter, @Nullable DirectBuffer businessReject) {
+        int byteCount = OVERHEAD_BYTES + copiedBytes + (businessReject == null ? 0 : businessReject.capacity());
+        answers.add(new Answer(msgType, byteCount, bodyWriter, businessReject));
+        queuedBytes += byteCount;
+        if (host.tryReserveSpareBytes(byteCount)) {
+            reservedBytes += byteCount;
+        }
+    }
+
+    private void releaseBytes(Answer answer) {
         queuedBytes -= answer.byteCount();
         if (reservedBytes > queuedBytes) {
             host.releaseBytes(reservedBytes - queuedBytes);
             reservedBytes = queuedBytes;
         }
-        answer.bodyWriter().accept(host.beginMessage(answer.msgType()));
+    }
+
+    private void sendAnswer(Answer answer) {
+        releaseBytes(answer);
+        sendMessage(answer.msgType(), answer.bodyWriter());
+    }
+
+    private void sendMessage(int msgType, Consumer<FixWriter> bodyWriter) {
+        bodyWriter.accept(host.beginMessage(msgType));
         host.sendMessage();
+    }
+
+    private void sendBusinessReject(@Nullable DirectBuffer businessReject) {
+        if (businessReject != null) {
+            host.sendBusinessReject(businessReject);
+        }
     }
 }

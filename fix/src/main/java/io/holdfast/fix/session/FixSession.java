@@ -278,9 +278,9 @@ public final class FixSession {
         messages.sendReject(message, reason, refTag);
     }
 
-    /** Tells whether the answer to one more message fits among those that wait for a resend. */
-    public boolean canDeferAnswer() {
-        return !deferredAnswers.isFull();
+    /** Must be called before the connection is closed, so that the next one can recover the answers to malformed requests. */
+    public void replaceDeferredRejects() {
+        deferredAnswers.replaceWithBusinessRejects();
     }
 
     /** Must be called when a range given to {@link SessionHost#resendMessages} has been written. */
@@ -404,9 +404,9 @@ public final class FixSession {
         } else if (seqNum < 0 || seqNum > InboundSequence.MAX_SEQ_NUM) {
             logOut(InboundSequence.OUT_OF_RANGE_TEXT, DisconnectReason.PROTOCOL_ERROR);
         } else if (!identity.matchesCompIds(message) && hasCompIds(message)) {
-            rejectAndLogOut(message, COMP_ID_PROBLEM, SessionMessages.NO_TAG);
+            rejectAndLogOut(message, COMP_ID_PROBLEM, SessionMessages.NO_TAG, consumeIfExpected(message));
         } else if (rules.isInaccurate(message.getTimestampNs(Tags.SENDING_TIME), epochNs, host.getInputDelayNs())) {
-            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.SENDING_TIME);
+            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.SENDING_TIME, consumeIfExpected(message));
         }
         return state == State.ACTIVE;
     }
@@ -435,7 +435,7 @@ public final class FixSession {
         } else if (seqNum > inbound.getNextSeqNum()) {
             onHighSeqNum(message, offset, length);
         } else if (message.getFlag(Tags.POSS_DUP_FLAG)) {
-            checkOrigSendingTime(message);
+            checkOrigSendingTime(message, /* isInSequence= */ false);
         } else {
             logOut(InboundSequence.describeLowSeqNum(seqNum, inbound.getNextSeqNum()), DisconnectReason.PROTOCOL_ERROR);
         }
@@ -510,7 +510,8 @@ public final class FixSession {
             return;
         }
         inbound.advanceTo(inbound.getNextSeqNum() + 1);
-        if (!validateMessage(message) || (message.getFlag(Tags.POSS_DUP_FLAG) && !checkOrigSendingTime(message))) {
+        if (!validateMessage(message)
+                || (message.getFlag(Tags.POSS_DUP_FLAG) && !checkOrigSendingTime(message, /* isInSequence= */ true))) {
             return;
         }
         int msgType = message.getMsgType();
@@ -537,16 +538,16 @@ public final class FixSession {
         return reason == null;
     }
 
-    private boolean checkOrigSendingTime(FixMessage message) {
+    private boolean checkOrigSendingTime(FixMessage message, boolean isInSequence) {
         if (message.getMsgType() == MsgTypes.SEQUENCE_RESET) {
             return true;
         }
         if (!message.hasField(Tags.ORIG_SENDING_TIME)) {
-            messages.sendReject(message, REQUIRED_TAG_MISSING, Tags.ORIG_SENDING_TIME);
+            messages.sendReject(message, REQUIRED_TAG_MISSING, Tags.ORIG_SENDING_TIME, isInSequence);
             return false;
         }
         if (message.getTimestampNs(Tags.ORIG_SENDING_TIME) > message.getTimestampNs(Tags.SENDING_TIME)) {
-            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.ORIG_SENDING_TIME);
+            rejectAndLogOut(message, SENDING_TIME_ACCURACY_PROBLEM, Tags.ORIG_SENDING_TIME, isInSequence);
             return false;
         }
         return true;
@@ -604,16 +605,18 @@ public final class FixSession {
         }
     }
 
-    private void rejectAndLogOut(FixMessage message, SessionRejectReason reason, int refTag) {
-        consumeIfExpected(message);
-        messages.sendReject(message, reason, refTag);
+    private void rejectAndLogOut(FixMessage message, SessionRejectReason reason, int refTag, boolean isInSequence) {
+        messages.sendReject(message, reason, refTag, isInSequence);
         logOut(reason.getText(), DisconnectReason.PROTOCOL_ERROR);
     }
 
-    private void consumeIfExpected(FixMessage message) {
-        if (message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum()) {
+    /** Returns whether {@code message} had the expected MsgSeqNum. */
+    private boolean consumeIfExpected(FixMessage message) {
+        boolean isExpected = message.getLong(Tags.MSG_SEQ_NUM) == inbound.getNextSeqNum();
+        if (isExpected) {
             inbound.advanceTo(inbound.getNextSeqNum() + 1);
         }
+        return isExpected;
     }
 
     private void endSession() {

@@ -2,6 +2,8 @@ package io.holdfast.fix.session;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link FixSession} needs from the gateway. */
 public interface SessionHost extends GapQueueBudget {
@@ -14,6 +16,19 @@ public interface SessionHost extends GapQueueBudget {
 
     /** Handles a valid application message that is next in sequence. */
     void onApplicationMessage(FixMessage message);
+
+    /** Counts a message that gets a Reject, which may be deferred. */
+    void onInvalidMessage();
+
+    /** Returns a BusinessMessageReject that can replace the Reject of {@code rejected}, or null if that is no request. */
+    @Nullable
+    DirectBuffer encodeBusinessReject(FixMessage rejected);
+
+    /** Sends a result of {@link #encodeBusinessReject}. Unlike a Reject, it may pass a gap, and a resend recovers it. */
+    void sendBusinessReject(DirectBuffer businessReject);
+
+    /** Like {@link #tryReserveBytes}, but leaves half of the budget to the input and output of all sessions. */
+    boolean tryReserveSpareBytes(int byteCount);
 
     /** Resends numbers that were all assigned, after the output that precedes this call. */
     void resendMessages(long beginSeqNum, long endSeqNum);

@@ -50,15 +50,9 @@ final class SessionMessages {
         host.sendMessage();
     }
 
-    /** The Heartbeat follows the Rejects of all earlier messages. */
     void answerTestRequest(FixMessage testRequest) {
         CopiedFields testRequestId = new CopiedFields().addField(testRequest, Tags.TEST_REQ_ID, Tags.TEST_REQ_ID);
-        if (deferredAnswers.isEmpty()) {
-            testRequestId.writeFields(host.beginMessage(MsgTypes.HEARTBEAT));
-            host.sendMessage();
-        } else {
-            deferredAnswers.sendOrDefer(MsgTypes.HEARTBEAT, testRequestId.countBytes(), testRequestId::writeFields);
-        }
+        deferredAnswers.sendOrDeferHeartbeat(testRequestId.countBytes(), testRequestId::writeFields);
     }
 
     void sendTestRequest() {
@@ -82,8 +76,17 @@ final class SessionMessages {
         host.sendMessage();
     }
 
-    /** Like a Logout, a Reject ahead of the broker's gap makes QuickFIX C++ skip the gap's first message, so it is deferred. */
     void sendReject(FixMessage rejected, SessionRejectReason reason, int refTag) {
+        sendReject(rejected, reason, refTag, /* isInSequence= */ true);
+    }
+
+    /**
+     * Like a Logout, a Reject ahead of the broker's gap makes QuickFIX C++ skip the gap's first message, so it is deferred.
+     *
+     * @param isInSequence false if another message with the MsgSeqNum of {@code rejected} decides that request's outcome
+     */
+    void sendReject(FixMessage rejected, SessionRejectReason reason, int refTag, boolean isInSequence) {
+        host.onInvalidMessage();
         CopiedFields routingFields = new CopiedFields();
         for (int index = 0; index < RoutingTags.COUNT; index++) {
             int tag = RoutingTags.getTag(index);
@@ -91,17 +94,18 @@ final class SessionMessages {
         }
         long refSeqNum = rejected.getLong(Tags.MSG_SEQ_NUM);
         CopiedFields refMsgType = new CopiedFields().addField(rejected, Tags.MSG_TYPE, Tags.REF_MSG_TYPE);
-        deferredAnswers.sendOrDefer(MsgTypes.REJECT, routingFields.countBytes() + refMsgType.countBytes(), writer -> {
-            routingFields.writeFields(writer);
-            writer.putLong(Tags.REF_SEQ_NUM, refSeqNum);
-            if (refTag != NO_TAG) {
-                writer.putLong(Tags.REF_TAG_ID, refTag);
-            }
-            refMsgType.writeFields(writer);
-            if (reason.isDefinedIn(version)) {
-                writer.putLong(Tags.SESSION_REJECT_REASON, reason.getCode());
-            }
-            writer.putText(Tags.TEXT, reason.getText());
-        });
+        deferredAnswers.sendOrDeferReject(
+                isInSequence ? rejected : null, routingFields.countBytes() + refMsgType.countBytes(), writer -> {
+                    routingFields.writeFields(writer);
+                    writer.putLong(Tags.REF_SEQ_NUM, refSeqNum);
+                    if (refTag != NO_TAG) {
+                        writer.putLong(Tags.REF_TAG_ID, refTag);
+                    }
+                    refMsgType.writeFields(writer);
+                    if (reason.isDefinedIn(version)) {
+                        writer.putLong(Tags.SESSION_REJECT_REASON, reason.getCode());
+                    }
+                    writer.putText(Tags.TEXT, reason.getText());
+                });
     }
 }

@@ -66,7 +66,7 @@ final class RejectCodes {
     /** Returns BusinessRejectReason(380). No stock dictionary defines a code for a throttle, so that is 0, "other". */
     static int getBusinessRejectReason(BusinessRejectReason reason) {
         return switch (reason) {
-            case THROTTLED, STORAGE_EXHAUSTED, OUTCOME_UNKNOWN -> 0;
+            case THROTTLED, STORAGE_EXHAUSTED, OUTCOME_UNKNOWN, MALFORMED -> 0;
             case UNSUPPORTED_MESSAGE_TYPE -> 3;
             default -> 4;
         };

@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.FixVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -139,6 +140,11 @@ final class Transcript implements SessionHost {
         return this;
     }
 
+    Transcript closeConnection() {
+        session.replaceDeferredRejects();
+        return this;
+    }
+
     Transcript setUnreadOutput(boolean mayHaveUnreadOutput) {
         this.mayHaveUnreadOutput = mayHaveUnreadOutput;
         return this;
@@ -195,6 +201,24 @@ final class Transcript implements SessionHost {
     @Override
     public boolean tryReserveBytes(int byteCount) {
         return true;
+    }
+
+    @Override
+    public boolean tryReserveSpareBytes(int byteCount) {
+        return false;
+    }
+
+    @Override
+    public void onInvalidMessage() {}
+
+    @Override
+    public DirectBuffer encodeBusinessReject(FixMessage rejected) {
+        return Frames.toBuffer("business reject " + rejected.getLong(Tags.MSG_SEQ_NUM));
+    }
+
+    @Override
+    public void sendBusinessReject(DirectBuffer businessReject) {
+        outputLines.add(Frames.toText(businessReject, 0, businessReject.capacity()));
     }
 
     @Override

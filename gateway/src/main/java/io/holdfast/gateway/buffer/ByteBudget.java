@@ -16,6 +16,10 @@ public final class ByteBudget {
         return usedBytes >= limitBytes;
     }
 
+    public boolean isHalfUsed() {
+        return usedBytes >= limitBytes / 2;
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }

@@ -416,7 +416,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public boolean canAcceptMessage() {
         return protocol.canAcceptMessage()
-                && protocol.canDeferAnswer()
                 && !flow.isFull()
                 && output.canAcceptResponse(client.getSequenceLease())
                 && (hasCredit() || gate.isExempt(socket.peekMessage()));
@@ -484,9 +483,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public FixWriter beginMessage(int msgType) {
-        if (msgType == MsgTypes.REJECT) {
-            admission.onInvalidInput(/* isGarbled= */ false, clock.getNowNs());
-        }
         return outbound.beginSessionMessage(msgType);
     }
 
@@ -518,6 +514,29 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             massAnswers.onRequest(message.getMsgType());
             scheduler.scheduleTransmit(this);
         }
+    }
+
+    @Override
+    public void onInvalidMessage() {
+        admission.onInvalidInput(/* isGarbled= */ false, clock.getNowNs());
+    }
+
+    @Override
+    public @Nullable DirectBuffer encodeBusinessReject(FixMessage rejected) {
+        return gate.encodeMalformedReject(rejected);
+    }
+
+    @Override
+    public void sendBusinessReject(DirectBuffer businessReject) {
+        if (output.hasLeaseCapacity(client.getSequenceLease())) {
+            gate.sendMalformedReject(businessReject);
+            onOutputQueued();
+        }
+    }
+
+    @Override
+    public boolean tryReserveSpareBytes(int byteCount) {
+        return !socket.getBudget().isHalfUsed() && tryReserveBytes(byteCount);
     }
 
     @Override
@@ -590,6 +609,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (afterOutput) {
             closeReason = reason;
         } else if (state == State.CONNECTED) {
+            protocol.replaceDeferredRejects();
             if (reason == closeReason && reason != DisconnectReason.FLOODING) {
                 socket.closeAfterDelivery();
             } else {

@@ -14,6 +14,8 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the limits to one connection's requests, and sends the refusals that must cost the matchers no storage. */
@@ -62,6 +64,25 @@ record RequestGate(
             return Reason.CAPACITY_EXHAUSTED;
         }
         return Reason.NONE;
+    }
+
+    /** Returns the BusinessReject of a malformed request in a buffer of its own, or null if {@code message} is no request. */
+    @Nullable
+    DirectBuffer encodeMalformedReject(FixMessage message) {
+        if (!flow.isRequest(message)) {
+            return null;
+        }
+        byte[] body =
+                new byte[rejects.encodeRequestReject(message, BusinessRejectReason.MALFORMED, clock.getEpochNs())];
+        rejects.getBuffer().getBytes(0, body);
+        return new UnsafeBuffer(body);
+    }
+
+    /** A gateway from before cluster version 4 would resend it with 380=4, so it is not stored until then. */
+    void sendMalformedReject(DirectBuffer body) {
+        boolean isStored = client.getActiveVersion() >= ClusterVersion.V4
+                && entry.getAdmission().tryReserveAnswer(clock.getNowNs());
+        outbound.sendLocalMessage(body, isStored ? body.capacity() : 0);
     }
 
     /** Tells whether a session without credit may send {@code message}, which is null if it is not complete yet. */

@@ -206,6 +206,28 @@ class FloodTranscriptTest {
         assertThat((fixture.simulator.getNowNs() - startNs) / 1e9).isBetween(129.0, 131.0);
     }
 
+    @Test
+    void leavesPartOfTheBufferBudgetFreeOfDeferredRejects() {
+        fixture.gatewayNode.kill();
+        fixture.gatewayNode.setMaxHeapBytes(16 << 20);
+        fixture.startGateway();
+        GatewayMetrics metrics = fixture.getGateway().getMetrics();
+        List<BrokerConnection> brokers =
+                IntStream.range(0, SESSION_COUNT).mapToObj(fixture::logOn).toList();
+
+        // No matcher answers the fetches, so the resends do not end.
+        brokers.forEach(broker -> broker.sendMessage("2", "7=1|16=0"));
+        for (int index = 0; index < 1500; index++) {
+            brokers.forEach(broker -> broker.sendMessage("D", "11=BAD|21=4|55=SYM0|54=1|38=1|40=2|44=1"));
+            fixture.runFor(1);
+        }
+
+        long budgetBytes = metrics.bufferBudgetBytes.getValue();
+        assertThat(metrics.bufferBytes.getValue()).isBetween(budgetBytes / 4, budgetBytes * 3 / 4);
+        brokers.forEach(BrokerConnection::closeConnection);
+        fixture.waitUntil(() -> metrics.bufferBytes.getValue() == 0);
+    }
+
     /** Without a gap the brokers' output piles up, and with one their input. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
