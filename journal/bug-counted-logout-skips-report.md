@@ -19,6 +19,12 @@ broker does not learn the cause.
 It also skips one if it returns to a gateway that was paused, or [restarted after that report](bug-refusal-after-restart-skips-fill.md). A first version repeated the reports there too, and on real processes the engine
 got every fill. It was withdrawn, because the interface promises that no report repeats at the same gateway with an intact disk.
 
+A gateway that resumes from a pause now [sends a Heartbeat](bug-refusal-at-backup-skips-lease.md) if it still receives the request to number the Logout. The engine
+skips that instead of a later fill, which real processes confirmed. This covers one refusal, and no report from before it.
+
+The other cases have no fix within the interface. The report at number N was written, and the venue cannot know whether it was read. After any Logout the engine asks from N+1, just as one
+that has read N does. Only a repeat under a new number would reach it, which the interface forbids at the same gateway.
+
 **Test.** `CountedLogoutScenarioTest`, in which `repeatsAFillThatTheBrokerDidNotReadBeforeItsConnectionEnded` and the repeats at the primary are expected to fail.
 
 **Cost.** A new region from cluster version 4. After a refused Logon and a move from a failed gateway, any engine can get reports twice, the second time with 97=Y.

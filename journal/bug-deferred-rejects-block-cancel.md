@@ -10,10 +10,8 @@ After one malformed order, a TestRequest got no answer during the outage.
 **Fix.** The bound is 1 MiB, like that of the output, and counts against the gateway's buffer budget. After 1 s of an outage, Heartbeats pass the Rejects.
 Sending the Rejects too was rejected: QuickFIX C++ would silently skip one message for each.
 
-**What remains.** About 4,000 Rejects still suspend the input. A deferred Reject has no number and is not stored, so it is lost with its connection,
-as the same model showed with a drain. Storing it needs a new record, and was not tried.
+**Later fix.** About 4,000 Rejects still suspended the input, and a deferred Reject [was lost with its connection](bug-deferred-reject-is-lost.md).
 
 **Test.** `holdsACancelBehindRejectsThatAnOutageDefers` and `answersATestRequestWhileAnOutageDefersAReject` of `CountedLogoutScenarioTest`.
-`holdsACancelBeyondTheLimitOfTheDeferredRejects` and `sendsADeferredRejectOnTheNextConnection` are expected to fail.
 
 **Cost.** In an outage, the answer to a TestRequest does not prove that all earlier Rejects have arrived.

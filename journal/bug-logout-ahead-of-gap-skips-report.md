@@ -16,6 +16,9 @@ get thousands of reports twice. A scheduled reset is unchanged, because it renum
 **Later fixes.** The close without a Logout [refused the orders that crossed it](bug-drain-close-refuses-crossing-orders.md). A
 [stop just after a Logon](bug-logout-after-logon-skips-lost-report.md) and a [Reject](bug-reject-ahead-of-gap-skips-report.md) still caused the skip.
 
+**What remains.** A ResendRequest that arrives over 1 s after the reply can cross the Logout. Until it arrives, its broker looks like a silent one, which
+`drainsABrokerThatDoesNotAskForItsGap` requires to get its Logout. A longer timeout only moves that limit, so none was tried.
+
 **Test.** The `sendsTheLogout` and `closesWithoutALogout` cases of `CountedLogoutScenarioTest`. `ResenderTest.endsWhenTheSessionIsDisabled` now requires that no
 Logout is sent.
 

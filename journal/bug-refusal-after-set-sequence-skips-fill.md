@@ -10,6 +10,8 @@ Reproduced from a lead by the model that fixed it.
 **Fix.** After such a refusal, the undelivered reports also follow the next reply, with 97=Y.
 
 **What remains.** That engine still skips a notice or BusinessMessageReject that has the operator's number, as after any connection that lost one.
+Numbering those again behind the Logout was tried and undone. Their earlier numbers can still be resent, so the test below got a notice twice, which is
+[an earlier bug](bug-raised-number-doubles-notices.md), and with any engine. `repeatsANoticeAtTheOperatorsNumberAfterRefusedLogons` is expected to fail.
 
 **Test.** `SequenceRepairScenarioTest.repeatsAFillAtTheOperatorsNumberAfterARefusedLogon`.
 

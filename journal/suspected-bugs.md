@@ -58,3 +58,5 @@ Models that tested or read the system left these leads without running them. The
 | The backup closes an invalid Logon without a Logout | [Fixed](bug-invalid-logon-at-backup-gets-no-logout.md). | Cluster |
 | Requests get no outcome across a scheduled reset | True only for those that no gateway has read. With a gateway paused over the close, all 472 had an outcome if it resumed first. After a Logon at the backup, 422 of 450 had none, and none of them executed. The backup cannot know of them, and a reset ends all resends. Real partitions were not tried. | Cluster, `SequenceRepairScenarioTest.answersARequestThatAPausedGatewayHasNotReadAtAScheduledReset` |
 | `backup` retries wrongly when its snapshot is replaced | The retry was not reached. A backup that was paused across two snapshots lost its link and exited with 3, and `verify-backup` refused its directory. | Cluster |
+| Two refusals' Logouts share a MsgSeqNum around a close | [Fixed](bug-logouts-share-number-at-close.md). | Cluster |
+| A drop copy's numbers jump from 1 to 303 after two abandoned Logons with 141=Y | No bug in 24 rounds with 301 waiting copies. If the connection closed within 3 ms, the old numbers continued. From 10 ms on the reset stood, the copies took 2 to 302 behind its unread reply, and the next reply was 303. A resend or another reset delivered every copy. The original run was not available. | Cluster |
