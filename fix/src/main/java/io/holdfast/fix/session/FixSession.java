@@ -20,7 +20,7 @@ public final class FixSession {
     /** After this long without input, a resend that has filled its gap will not bring the messages dropped behind it. */
     private static final long RESEND_IDLE_TIMEOUT_NS = 250_000_000L;
 
-    /** For how long the broker's Logout or reset waits for the remaining reports of its mass requests. */
+    /** For how long the broker's Logout or reset waits for the remaining reports of its requests. */
     private static final long MASS_ANSWER_TIMEOUT_NS = 5_000_000_000L;
 
     private static final long NEVER = Long.MAX_VALUE;

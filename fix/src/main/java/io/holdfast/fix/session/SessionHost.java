@@ -42,7 +42,7 @@ public interface SessionHost extends GapQueueBudget {
     /** Ends this session once its output is written, and logs on again over the same connection with the unauthenticated {@code logonBytes}. */
     void restartSession(LogonRequest logon, byte[] logonBytes);
 
-    /** Returns true while a mass request that has had its first response has further reports to come. */
+    /** Returns true while a request that has had its first response has further reports to come. */
     boolean pollUnfinishedAnswers();
 
     /** Tells whether {@code logon} has the session's current username and password. */

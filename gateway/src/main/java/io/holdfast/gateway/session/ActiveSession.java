@@ -430,6 +430,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             delivery.onBrokerMessage(estimateSentNs(sendingTimeNs));
         } else if (!outbound.hasSentLogout()) {
             delivery.onBrokerLogout(estimateSentNs(sendingTimeNs));
+            massAnswers.onBrokerLogout();
         }
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
             delivery.onResendRequest();
