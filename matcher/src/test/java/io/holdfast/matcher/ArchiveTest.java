@@ -28,6 +28,7 @@ import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -77,6 +78,28 @@ class ArchiveTest {
 
         cluster.getNode(0).getDisk().getFaults().clearFailures();
         waitUntilArchivedEverywhere();
+    }
+
+    @Test
+    void freesDiskIfDayExceedsItsReservedSpace() {
+        SimulatedNode node = closeDayWithOnlyReservedSpace();
+
+        for (int step = 0; step < 500; step++) {
+            cluster.simulator.runFor(10 * MILLISECOND_NS);
+            assertThat(listDayFiles(node)).isEmpty();
+        }
+        assertThat(node.isRunning()).isTrue();
+
+        node.getDisk().setCapacityBytes(10 * node.getDisk().getUsedBytes());
+        waitUntilArchivedEverywhere();
+    }
+
+    @Test
+    void archivesDayWithinItsReservedSpace() {
+        List<String> names = listDayFiles(closeDayWithOnlyReservedSpace());
+
+        KnownIssue.expectFailure(
+                "day files", () -> assertThat(names).as("day files").anyMatch(name -> name.endsWith(".day")));
     }
 
     @Test
@@ -301,6 +324,27 @@ class ArchiveTest {
         return node.getDisk().listFiles(ArchiveFile.DIRECTORY).stream()
                 .filter(name -> !name.equals(ArchiveFile.OWNER_MARKER_NAME))
                 .toList();
+    }
+
+    /** The budget reserves a third of the reports' size, which the padding of the simulation's small blocks exceeds. */
+    private SimulatedNode closeDayWithOnlyReservedSpace() {
+        SimulatedNode node = cluster.getNode((cluster.waitForLeader() + 1) % TestCluster.MATCHER_COUNT);
+        closeDay();
+        for (int step = 0; step < 10_000 && listDayFiles(node).isEmpty(); step++) {
+            cluster.simulator.runFor(MILLISECOND_NS);
+        }
+        assertThat(listDayFiles(node)).singleElement().asString().endsWith(".tmp");
+        long reportBytes = 0;
+        for (String name : node.getDisk().listFiles("state")) {
+            if (name.startsWith("reports-")) {
+                try (DiskFile segment = node.getDisk().openFile("state/" + name)) {
+                    reportBytes += segment.getSize();
+                }
+            }
+        }
+        node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + reportBytes / 3);
+        cluster.simulator.runFor(SECOND_NS);
+        return node;
     }
 
     private void failArchiveWrites(int index) {

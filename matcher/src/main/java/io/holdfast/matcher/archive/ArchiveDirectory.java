@@ -32,6 +32,9 @@ final class ArchiveDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveDirectory.class);
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
+    /** An unfinished file leaves its size divided by this free. For a file of the expected size, that is less than the budget's last 5%. */
+    private static final int RESERVE_DIVISOR = 8;
+
     private final Disk disk;
     private final Worker worker;
     private final NavigableMap<DayId, ArchiveFile> files = new TreeMap<>();
@@ -112,7 +115,7 @@ final class ArchiveDirectory {
 
     /**
      * Writes a block of the unfinished {@code file} and reads it back, or zeros for a lost one, which is null. With
-     * {@code endsFile}, the result replaces any earlier file of the day.
+     * {@code endsFile}, the result replaces any earlier file of the day. An unfinished file that is about to fill the disk is deleted.
      */
     void writeBlock(
             ArchiveFile file,
@@ -126,6 +129,10 @@ final class ArchiveDirectory {
                 createOwnerMarker();
             }
             String temporaryPath = file.getPath() + TEMPORARY_SUFFIX;
+            if (disk.getUsableBytes() < size - address.expectedOffset() + size / RESERVE_DIVISOR) {
+                disk.deleteFile(temporaryPath);
+                throw createFailure("the disk has no space for " + file.getPath() + " of at least " + size + " bytes");
+            }
             try (DiskFile temporary = disk.openDirectFile(temporaryPath)) {
                 if (temporary.getSize() < address.expectedOffset()) {
                     throw createFailure(temporaryPath + " has lost its earlier blocks");

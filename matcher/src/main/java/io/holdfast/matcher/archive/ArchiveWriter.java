@@ -111,6 +111,7 @@ final class ArchiveWriter {
         final ArchiveFile file;
         boolean isRepair;
         BlockAddress address;
+        long requiredBytes;
         boolean hasSpace;
         boolean isBlockMissing;
         long retryNs = Long.MIN_VALUE;
@@ -123,6 +124,7 @@ final class ArchiveWriter {
 
         Job(ArchiveFile file) {
             this.file = file;
+            requiredBytes = file.size();
             address = BlockAddress.ofFirstBlock(file.day());
             startPass();
         }
@@ -138,7 +140,7 @@ final class ArchiveWriter {
                             this::skipBlockIfLost);
                 });
             } else {
-                directory.checkFreeSpace(file.size(), isSuccessful -> {
+                directory.checkFreeSpace(requiredBytes, isSuccessful -> {
                     hasSpace = isSuccessful;
                     endStep(isSuccessful ? 0 : FAILED_WRITE_DELAY_NS);
                 });
@@ -196,6 +198,8 @@ final class ArchiveWriter {
             directory.writeBlock(file, address, block, endsFile, isWritten -> {
                 address = next;
                 if (!isWritten) {
+                    // A pass that has run out of space is not repeated with the same space.
+                    requiredBytes = Math.max(requiredBytes, next.expectedOffset() * 5 / 4);
                     // After a failed fsync, any earlier block may be lost.
                     startPass();
                 } else if (endsPass && hasGap) {
