@@ -140,6 +140,11 @@ public final class VenueQueries {
         return getState().memory.getUsedBytes();
     }
 
+    /** Returns about how many bytes of routing and regulatory fields the open orders have. */
+    public long estimateOpenAttributeBytes() {
+        return getState().matching.estimateOpenAttributeBytes();
+    }
+
     public EngineCounters getCounters() {
         EngineState state = getState();
         state.flushStages();

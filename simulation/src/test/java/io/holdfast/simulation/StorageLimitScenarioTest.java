@@ -447,6 +447,17 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void restrictsAFloodingFirmBeforeOneWhoseCancelsStillFit() {
+        ScriptedBroker other = venue.logOn(1);
+        venue.exchangeMessages(other, 50_000, index -> formatOrder("A" + index));
+
+        floodUntilRestricted();
+
+        assertThat(venue.exchangeMessage(other, formatOrder("B"))).contains("|150=0|");
+        assertThat(venue.exchangeMessage(heavy, formatOrder("B"))).contains("storage limit");
+    }
+
+    @Test
     void restrictsNoOtherFirmWhileAPurgeIsCompacted() {
         ScriptedBroker other = venue.logOn(1);
         venue.exchangeMessages(other, 30_000, index -> formatOrder("A" + index));

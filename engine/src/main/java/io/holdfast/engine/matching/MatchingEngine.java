@@ -451,6 +451,11 @@ public final class MatchingEngine {
         return state.clOrdIds.getCount();
     }
 
+    /** See {@link OpenOrderSampler#estimateAttributeBytes}. */
+    public long estimateOpenAttributeBytes() {
+        return new OpenOrderSampler(state.orders).estimateAttributeBytes();
+    }
+
     private void requireFinishedRequest() {
         if (isRequestUnanswered || matcher.hasTaker() || handler.overtakenMassCancel.isRunning()) {
             throw new IllegalStateException(

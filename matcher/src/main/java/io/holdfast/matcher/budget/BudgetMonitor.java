@@ -14,6 +14,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.Messages;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -114,16 +115,15 @@ public final class BudgetMonitor {
     /** Returns false if it must be repeated at once. */
     private boolean sampleUsage(long nowNs) {
         EngineCounters counters = engine.getVenue().getCounters();
-        long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
-        usage = StorageSize.estimateUsage(
-                        counters,
-                        engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
-                        engine.getVenue().estimateImageBytes(),
-                        logSizes)
-                .addDiskBytes(archiveBytes.getAsLong());
-        StorageSize budget = members.findMajorityBudget(usage);
-        usage = usage.addDiskBytes(-budget.computeUncountedFieldBytes(counters.restingOrderCount()));
-        updateRestrictedSessions(budget);
+        // A cancel's report repeats its order's fields. It may neither be refused nor lose its own, so the longest must
+        // fit too.
+        long maxFieldBytes = counters.restingOrderCount() * Messages.MAX_ATTRIBUTES_LENGTH;
+        StorageSize baseUsage = estimateUsage(
+                counters, Math.min(maxFieldBytes, engine.getVenue().estimateOpenAttributeBytes()));
+        long reserveBytes = Math.max(0, estimateUsage(counters, maxFieldBytes).diskBytes() - baseUsage.diskBytes());
+        StorageSize budget = members.findMajorityBudget(baseUsage.addDiskBytes(reserveBytes));
+        usage = baseUsage.addCountedReserve(budget, reserveBytes);
+        updateRestrictedSessions(budget, baseUsage);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
         if (!replica.isLeader() || !engine.isVersionServed()) {
             return true;
@@ -132,19 +132,40 @@ public final class BudgetMonitor {
         int gatewayCount =
                 configuredGateways.mergeWith(engine.getSessions().getGateways()).countMembers();
         publisher.broadcastRestrictions(
-                restrictedSessions, usedFraction, usage.computeMaxBacklogBytes(budget, gatewayCount), nowNs);
+                restrictedSessions,
+                usedFraction,
+                baseUsage.computeMaxBacklogBytes(budget, reserveBytes, gatewayCount),
+                nowNs);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }
 
-    private void updateRestrictedSessions(StorageSize budget) {
+    private StorageSize estimateUsage(EngineCounters counters, long cancelFieldBytes) {
+        long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
+        return StorageSize.estimateUsage(
+                        counters,
+                        engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
+                        engine.getVenue().estimateImageBytes(),
+                        logSizes,
+                        cancelFieldBytes)
+                .addDiskBytes(archiveBytes.getAsLong());
+    }
+
+    /** {@code baseUsage} excludes the reserve for the fields of cancels. */
+    private void updateRestrictedSessions(StorageSize budget, StorageSize baseUsage) {
         boolean wasEmpty = restrictedSessions.isEmpty();
         restrictedSessions.clear();
         SessionQueries sessions = engine.getSessions();
-        restrictFirms(usage.computeMemoryFractionOf(budget), sessions::estimateMemoryBytes, () -> 0);
+        restrictFirms(
+                usage.computeMemoryFractionOf(budget),
+                /* reserveFraction= */ 0,
+                sessions::estimateMemoryBytes,
+                () -> 0);
+        double diskFraction = usage.computeDiskFractionOf(budget);
         // The disk holds two images of the memory.
         restrictFirms(
-                usage.computeDiskFractionOf(budget),
+                diskFraction,
+                diskFraction - baseUsage.computeDiskFractionOf(budget),
                 id -> sessions.estimateStoreBytes(id)
                         + 2 * sessions.estimateMemoryBytes(id)
                         + sessions.getRestingOrderCount(id) * StorageSize.CANCEL_REPORT_BYTES,
@@ -156,20 +177,30 @@ public final class BudgetMonitor {
         }
     }
 
-    /** Divides {@code usedFraction} of one resource among the firms, in proportion to their sessions' bytes. No firm pays for the {@code purgedBytes}. */
-    private void restrictFirms(double usedFraction, IntToLongFunction sessionBytes, LongSupplier purgedBytes) {
+    /**
+     * Divides {@code usedFraction} of one resource among the firms: its part {@code reserveFraction} by their resting orders,
+     * and the rest by their sessions' bytes. No firm pays for the {@code purgedBytes}.
+     */
+    private void restrictFirms(
+            double usedFraction, double reserveFraction, IntToLongFunction sessionBytes, LongSupplier purgedBytes) {
         if (usedFraction < FairShare.FIRST_RESTRICTION_FRACTION) {
             return;
         }
         SessionQueries sessions = engine.getSessions();
         long[] firmBytes = new long[sessions.getFirmCount()];
+        long[] firmOrderCounts = new long[firmBytes.length];
         for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
-            firmBytes[sessions.getFirmId(sessionId)] += sessionBytes.applyAsLong(sessionId);
+            int firmId = sessions.getFirmId(sessionId);
+            firmBytes[firmId] += sessionBytes.applyAsLong(sessionId);
+            firmOrderCounts[firmId] += sessions.getRestingOrderCount(sessionId);
         }
-        double fractionPerByte =
-                usedFraction / Math.max(1, Arrays.stream(firmBytes).sum() + purgedBytes.getAsLong());
+        double fractionPerByte = (usedFraction - reserveFraction)
+                / Math.max(1, Arrays.stream(firmBytes).sum() + purgedBytes.getAsLong());
+        double fractionPerOrder =
+                reserveFraction / Math.max(1, Arrays.stream(firmOrderCounts).sum());
         for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
-            double firmFraction = firmBytes[sessions.getFirmId(sessionId)] * fractionPerByte;
+            int firmId = sessions.getFirmId(sessionId);
+            double firmFraction = firmBytes[firmId] * fractionPerByte + firmOrderCounts[firmId] * fractionPerOrder;
             if (FairShare.isExceeded(firmFraction, usedFraction, firmBytes.length)) {
                 restrictedSessions.set(sessionId);
             }
