@@ -33,6 +33,7 @@ class StorageLimitScenarioTest {
     private static final long DISK_BUDGET_BYTES = 200 << 20;
     private static final int RESERVED_ANSWER_COUNT = 10_000;
     private static final int LIVE_ORDER_COUNT = 3000;
+    private static final int DISPLACED_CL_ORD_ID_COUNT = 250;
     private static final String LONG_PARTIES = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
 
     private final LimitedVenue venue = new LimitedVenue(0, DISK_BUDGET_BYTES, SessionLimits.NONE);
@@ -218,12 +219,39 @@ class StorageLimitScenarioTest {
     void resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
         floodUntilRefusalsAreUnstored();
-        assertThat(venue.exchangeMessages(heavy, 2, index -> formatReplace("R" + index, "A0")))
+        assertThat(venue.exchangeMessages(
+                        heavy, DISPLACED_CL_ORD_ID_COUNT + 2, index -> formatReplace("R" + index, "A0")))
                 .allMatch(response -> response.contains("|35=9|"));
+        assertThat(venue.exchangeMessages(
+                        heavy, DISPLACED_CL_ORD_ID_COUNT + 1, index -> formatStatus("R" + (index + 1))))
+                .allMatch(response -> response.contains("|37=1|"));
 
         String outcome = venue.exchangeMessage(heavy, formatCancel("C0", "R0"));
 
         KnownIssue.expectFailure("|102=1|", () -> assertThat(outcome).contains("|150=4|"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"R0, false", "R0, true", "C0, false", "C0, true"})
+    void cancelsAnOrderInAnOutageThroughAnEarlierUnstoredRefusal(String origClOrdId, boolean movesToBackup) {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+        List<String> requests = List.of(
+                formatReplace("R0", "A0"), formatCancel("C0", "R0").replace("54=1", "54=2"), formatReplace("R1", "C0"));
+        assertThat(venue.exchangeMessages(heavy, requests.size(), requests::get))
+                .allSatisfy(response -> assertThat(response).contains("|35=9|", "|37=1|"));
+        if (movesToBackup) {
+            venue.logOut(heavy);
+        }
+        ScriptedBroker broker = movesToBackup ? venue.logOn(0, 1) : heavy;
+        venue.cluster.matchers.forEach(matcher -> matcher.node.pause());
+
+        assertThat(venue.exchangeMessage(broker, formatCancel("END", origClOrdId)))
+                .contains("|150=6|", "|37=1|");
+        venue.cluster.repairAll();
+
+        assertThat(venue.receiveMessages(broker, 1)).singleElement().asString().contains("|150=4|", "|37=1|");
+        venue.cluster.compareReplicas();
     }
 
     @Test
@@ -328,8 +356,7 @@ class StorageLimitScenarioTest {
 
         String answer = venue.exchangeMessage(heavy, formatCancel("END", "C"));
 
-        KnownIssue.expectFailure("102=1", () -> assertThat(answer).contains("|150=4|"));
-        assertThat(venue.exchangeMessage(heavy, formatCancel("AGAIN", "A0"))).contains("|150=4|");
+        assertThat(answer).contains("|150=4|");
     }
 
     @Test

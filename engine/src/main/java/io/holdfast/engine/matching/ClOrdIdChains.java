@@ -74,9 +74,12 @@ final class ClOrdIdChains extends RegionView {
         }
     }
 
-    /** Removes the ClOrdID after {@code previous}, which must not be its order's only one. */
-    void unlinkNext(int previous) {
-        int clOrdId = getNextClOrdId(previous);
+    /** Removes {@code clOrdId}, which is not the last accepted one of {@code order}, in one step for each that joined later. */
+    void unlinkClOrdId(int clOrdId, int order) {
+        int previous = orders.getClOrdId(order);
+        while (getNextClOrdId(previous) != clOrdId) {
+            previous = getNextClOrdId(previous);
+        }
         setNextClOrdId(previous, getNextClOrdId(clOrdId));
         clearLink(clOrdId);
     }

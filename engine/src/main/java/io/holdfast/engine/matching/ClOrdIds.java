@@ -29,6 +29,7 @@ final class ClOrdIds {
     private final TextPool texts;
     private final ClOrdIdIndex index;
     private final ClOrdIdChains chains;
+    private final DisplacedClOrdIds displaced;
     private final RequestPositions positions;
     private final Orders orders;
     private final Counters counters;
@@ -52,6 +53,7 @@ final class ClOrdIds {
         this.texts = texts;
         this.index = index;
         this.chains = chains;
+        this.displaced = new DisplacedClOrdIds(memory);
         this.positions = positions;
         this.orders = orders;
         this.counters = counters;
@@ -162,21 +164,26 @@ final class ClOrdIds {
         index.removeHandle(toReusableHash(hash), clOrdId);
     }
 
-    /** Frees the ClOrdID that joined the chain of {@code order} last, unless a request has used it up. */
-    void freeLatestIfReusable(int order) {
+    /** {@linkplain DisplacedClOrdIds Displaces} the ClOrdID that joined the chain of {@code order} last, unless a request has used it up. */
+    void displaceLatestIfReusable(int order) {
         int accepted = orders.getClOrdId(order);
         int clOrdId = chains.getNextClOrdId(accepted);
         int sessionId = texts.getSessionId(clOrdId);
+        // The reclaimer frees a released one, so the ring must not keep its handle.
         if (clOrdId == accepted
+                || isReleased(clOrdId)
                 || findClOrdId(sessionId, loadText(clOrdId, storedText), computeHash(sessionId, storedText))
                         == clOrdId) {
             return;
         }
-        addSessionBytes(sessionId, -OVERHEAD_BYTES - texts.getLength(clOrdId));
-        removeFromIndex(clOrdId);
-        chains.unlinkNext(accepted);
-        positions.removeClOrdId(clOrdId);
-        texts.freeText(clOrdId);
+        int evicted = displaced.addClOrdId(sessionId, clOrdId, counters.getDay());
+        if (evicted != 0) {
+            addSessionBytes(sessionId, -OVERHEAD_BYTES - texts.getLength(evicted));
+            removeFromIndex(evicted);
+            chains.unlinkClOrdId(evicted, getOrder(evicted));
+            positions.removeClOrdId(evicted);
+            texts.freeText(evicted);
+        }
     }
 
     /**

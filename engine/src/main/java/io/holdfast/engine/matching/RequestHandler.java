@@ -54,7 +54,7 @@ class RequestHandler {
         return !request.isTruncated && !clOrdIds.isFull() && !state.texts.isFull();
     }
 
-    /** Makes the ClOrdID of a replace that a gateway refused lead to its order, and a new order's to none. The latest decides. */
+    /** Makes the ClOrdID of an amendment without a stored answer lead to its order, and a new order's to none. The latest decides. */
     private void handleRefusedReplace(Request request) {
         if (request.isTruncated || clOrdIds.isFull()) {
             return;
@@ -75,13 +75,13 @@ class RequestHandler {
             }
             clOrdIds.removeFromIndex(previous);
         }
-        if (request.refusal == Reason.STORAGE_REJECTED) {
+        if (Messages.hasUnstoredAnswer(request.type, request.refusal)) {
             if (order == 0) {
                 return;
             }
-            clOrdIds.freeLatestIfReusable(order);
+            clOrdIds.displaceLatestIfReusable(order);
         }
-        storeClOrdId(request, request.clOrdIdHash, order);
+        storeClOrdId(request, request.clOrdIdHash, order, /* staysFree= */ true);
     }
 
     /** Returns the reusable ClOrdID with the text of the request's own, or 0. */
@@ -236,6 +236,9 @@ class RequestHandler {
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE && state.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);
+            if (state.isVersion4Active()) {
+                handleRefusedReplace(request);
+            }
             return;
         }
         if (reason != Reason.NONE) {
@@ -260,12 +263,16 @@ class RequestHandler {
         }
     }
 
-    /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
     int storeClOrdId(Request request, int hash, int order) {
+        return storeClOrdId(request, hash, order, /* staysFree= */ false);
+    }
+
+    /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */
+    private int storeClOrdId(Request request, int hash, int order, boolean staysFree) {
         // A gateway that has missed the close may have received the request after it.
         boolean isOfEarlierDay = request.isFromEarlierDay
                 && (!request.isReceivedToday || findClOrdId(request.sessionId, request.clOrdId, hash) != 0);
-        boolean isReusable = isOfEarlierDay || Messages.isRefusedByGateway(request.refusal);
+        boolean isReusable = isOfEarlierDay || staysFree;
         int storedHash = isReusable ? ClOrdIds.toReusableHash(hash) : hash;
         boolean isHidden =
                 isOfEarlierDay && (order == 0 || findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);

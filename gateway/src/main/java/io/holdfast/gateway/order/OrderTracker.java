@@ -143,7 +143,7 @@ public final class OrderTracker {
     }
 
     /**
-     * Takes note of a replace or new order that gets a BusinessMessageReject. Its ClOrdID leads to the replace's order or to
+     * Takes note of a request that is refused without a stored report. Its ClOrdID leads to the order that it names or to
      * none, whatever an earlier refusal said. Returns false if it is a duplicate.
      */
     public boolean trackRefusedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
@@ -156,7 +156,7 @@ public final class OrderTracker {
         if (mayBeMissing(cache, key)) {
             return true;
         }
-        if (request.requestType() == RequestType.REPLACE) {
+        if (request.requestType() == RequestType.REPLACE || request.requestType() == RequestType.CANCEL) {
             linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
         } else {
             putKeyWithoutOrder(cache, key, request, nowNs);

@@ -191,10 +191,11 @@ final class LateResponder {
         removeUnstoredHead(flow, orders);
     }
 
-    /** No stored report tells the cache where the ClOrdID of a STORAGE_REJECTED replace leads. */
+    /** No stored report tells the cache where the ClOrdID of a cancel or replace with an unstored refusal leads. */
     private void removeUnstoredHead(OrderFlow flow, ReportedOrders orders) {
         request.wrapAndApplyHeader(flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
-        if (request.refusal() == Reason.STORAGE_REJECTED) {
+        if (request.refusal() == Reason.STORAGE_REJECTED
+                || (request.requestType() == RequestType.CANCEL && hasUnstoredAnswer())) {
             orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
         }
         flow.removeHead();
