@@ -4,7 +4,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -108,7 +107,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         broker.resendMessage(7, "F", "11=C|41=K" + BUY);
         simulator.runFor(SECOND_NS);
 
-        KnownIssue.expectFailure("41=OTHER", () -> assertLastMessage("11=C", "150=4|37=1"));
+        assertLastMessage("11=C", "150=4|37=1");
     }
 
     @ParameterizedTest

@@ -105,6 +105,10 @@ class RequestHandler {
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
         if (request.isOvertaken && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
             applyVersion2OvertakenRequest(request, firstUse == 0);
+        } else if (isResendOfReusedClOrdId(request)) {
+            handleDuplicate(request, clOrdIds.getOrder(firstUse));
+        } else if (makesClOrdIdAmbiguous(request, firstUse)) {
+            handleAmbiguousClOrdId(request, firstUse);
         } else if (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse)) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
@@ -114,6 +118,38 @@ class RequestHandler {
         } else {
             amendOrder(request, findAmendedOrder(request));
         }
+    }
+
+    /** Tells whether the request is a refused resend whose ClOrdID a later refusal has taken for another order, or for none. */
+    private boolean isResendOfReusedClOrdId(Request request) {
+        int refusal = isRefusedResend(request) ? findRefusal(request) : 0;
+        return refusal != 0
+                && state.positions.hasLaterPosition(request, refusal)
+                && clOrdIds.getOrder(refusal) != findOrderIfAmendment(request);
+    }
+
+    /** The original of such a request may have had a BusinessMessageReject, which left its ClOrdID free. */
+    private boolean isRefusedResend(Request request) {
+        return request.isPossDup
+                && request.refusal != Reason.NONE
+                && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)
+                && state.isVersion4Active();
+    }
+
+    private boolean makesClOrdIdAmbiguous(Request request, int firstUse) {
+        return firstUse != 0
+                && state.positions.isOfRefusedResend(firstUse)
+                && !request.isFromEarlierDay
+                && !isSentAfter(request, firstUse)
+                && clOrdIds.getOrder(firstUse) != findOrderIfAmendment(request);
+    }
+
+    /** Nothing tells a reuse from a duplicate here, so a later cancel could mean either order, and must reach neither. */
+    private void handleAmbiguousClOrdId(Request request, int firstUse) {
+        int order = request.isAmendment() ? findAmendedOrder(request) : clOrdIds.getOrder(firstUse);
+        refuseUpdate(request, order, Reason.AMBIGUOUS_CL_ORD_ID);
+        clOrdIds.removeReleased(firstUse);
+        storeClOrdId(request, request.clOrdIdHash, 0);
     }
 
     /** A repeat must not look like the refusal of its first use. */
@@ -287,8 +323,11 @@ class RequestHandler {
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
-        if (order != 0 && state.isVersion3Active()) {
+        if (order != 0 ? state.isVersion3Active() : staysFree && state.isVersion4Active()) {
             state.positions.addClOrdId(request, clOrdId, order);
+        }
+        if (order != 0 && isRefusedResend(request)) {
+            state.positions.addRefusedResend(clOrdId);
         }
         return clOrdId;
     }
@@ -307,9 +346,18 @@ class RequestHandler {
     }
 
     private int findAmendedOrder(Request request) {
+        // The OrigClOrdID of a resend may have been reused since the refusal of its original.
+        int refusal = isRefusedResend(request) ? findRefusal(request) : 0;
+        if (clOrdIds.getOrder(refusal) != 0 && state.positions.isOfRequest(request, refusal)) {
+            return clOrdIds.getOrder(refusal);
+        }
         return namesOnlyOrderId(request)
                 ? findOrderById(request)
                 : findNamedOrder(request, request.origClOrdId, request.origClOrdIdHash);
+    }
+
+    private int findOrderIfAmendment(Request request) {
+        return request.isAmendment() ? findAmendedOrder(request) : 0;
     }
 
     private boolean namesOnlyOrderId(Request request) {

@@ -37,6 +37,9 @@ final class RequestPositions {
     /** By ClOrdID, from cluster version 4: by how much its MsgSeqNum exceeds MAX_SEQ_NUM. */
     private final LongTable excessSeqNums;
 
+    /** By ClOrdID, from cluster version 4: whether its request is the refused resend of a replace. */
+    private final LongTable refusedResends;
+
     private final ActiveVersion version;
     private final Orders orders;
 
@@ -44,6 +47,7 @@ final class RequestPositions {
         sessions = new LongTable(memory, "matching.positions.sessions", COLUMN_COUNT);
         positions = new LongTable(memory, "matching.positions.clOrdIds", 1);
         excessSeqNums = new LongTable(memory, "matching.positions.excessSeqNums", 1);
+        refusedResends = new LongTable(memory, "matching.positions.refusedResends", 1);
         version = new ActiveVersion(memory);
         this.orders = orders;
     }
@@ -56,9 +60,9 @@ final class RequestPositions {
         sessions.setValue(sessionId, RESET_EPOCH, lastEpoch);
     }
 
-    /** Takes note of the request's own {@code clOrdId}, which leads to {@code order}. */
+    /** Takes note of the request's own {@code clOrdId}, which leads to {@code order} unless that is 0. */
     void addClOrdId(Request request, int clOrdId, int order) {
-        long orderId = orders.getOrderId(order);
+        long orderId = order == 0 ? 0 : orders.getOrderId(order);
         if (request.isHeld || orderId <= sessions.getValue(request.sessionId, MAX_ORDER_ID)) {
             boolean followsReuse = request.noticeOrderId != 0 && request.noticeOrderId != orderId;
             long flag = request.isHeld && !request.isReceivedToday && !followsReuse ? POSSIBLE_DUPLICATE_BIT : 0;
@@ -74,7 +78,21 @@ final class RequestPositions {
         return (positions.getValue(clOrdId / HANDLES_PER_TEXT, 0) & POSSIBLE_DUPLICATE_BIT) != 0;
     }
 
+    /** Follows {@link #addClOrdId}. Without a position, no records of the session are missing that could hold a reject of the original. */
+    void addRefusedResend(int clOrdId) {
+        if (positions.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
+            refusedResends.setFlag(clOrdId / HANDLES_PER_TEXT, 0, true);
+        }
+    }
+
+    boolean isOfRefusedResend(int clOrdId) {
+        return refusedResends.getFlag(clOrdId / HANDLES_PER_TEXT, 0);
+    }
+
     void removeClOrdId(int clOrdId) {
+        if (isOfRefusedResend(clOrdId)) {
+            refusedResends.setFlag(clOrdId / HANDLES_PER_TEXT, 0, false);
+        }
         if (excessSeqNums.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
             excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);
         }
@@ -85,9 +103,11 @@ final class RequestPositions {
 
     /** Tells whether {@code clOrdId} did not yet lead to {@code order} when {@code request} was first sent. */
     boolean isSentAfter(Request request, int clOrdId, int order) {
-        if (orders.getOrderId(order) > request.maxOrderId) {
-            return true;
-        }
+        return orders.getOrderId(order) > request.maxOrderId || hasLaterPosition(request, clOrdId);
+    }
+
+    /** Tells whether {@code clOrdId} has a position after that at which {@code request} was first sent. */
+    boolean hasLaterPosition(Request request, int clOrdId) {
         if (!request.isHeld && !request.isPossDup) {
             return false;
         }

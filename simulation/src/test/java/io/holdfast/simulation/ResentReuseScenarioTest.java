@@ -1,0 +1,162 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.protocol.ClusterVersion;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The replace K of the order OTHER gets 380=4. The broker reuses K, loses its gateway, and resends that first replace. */
+class ResentReuseScenarioTest extends RestingOrderScenario {
+    private static final int FIRST_USE_SEQ_NUM = 5;
+    private static final String FIRST_USE = "11=K|41=OTHER" + TERMS;
+
+    @BeforeEach
+    void startVenue() {
+        startVenue(ClusterVersion.LATEST);
+        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"G, true, 37=1", "G, false, 37=1", "D, true, 37=NONE", "D, false, 37=NONE"})
+    void followsTheLatestUseIfTheMatchersHaveItsRefusal(String msgType, boolean resendsReuse, String expectedOrder) {
+        startOutage();
+        refuseReplace("K", "OTHER");
+        refuseReuse(msgType);
+        moveToBackup(false);
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "G", FIRST_USE);
+        if (resendsReuse) {
+            broker.resendMessage(FIRST_USE_SEQ_NUM + 1, msgType, formatReuse(msgType));
+        }
+        fillGap(FIRST_USE_SEQ_NUM + (resendsReuse ? 2 : 1));
+
+        assertHeldCancelReaches(expectedOrder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "G, true, false, 102=6",
+        "G, true, true, 102=6",
+        "G, false, false, 102=6",
+        "D, true, false, 103=6",
+        "D, false, true, 103=6"
+    })
+    void cancelsNoOrderIfTheReuseMayBeADuplicate(
+            String msgType, boolean resendsReuse, boolean reconnects, String expectedCode) {
+        cutOffPrimary();
+        refuseReplace("K", "OTHER");
+        refuseReuse(msgType);
+        moveFromIsolatedPrimary();
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "G", FIRST_USE);
+        if (resendsReuse) {
+            broker.resendMessage(FIRST_USE_SEQ_NUM + 1, msgType, formatReuse(msgType));
+            fillGap(FIRST_USE_SEQ_NUM + 2);
+            assertLastMessage("11=K", expectedCode);
+        } else {
+            fillGap(FIRST_USE_SEQ_NUM + 1);
+            assertResponse(msgType, formatReuse(msgType), expectedCode);
+        }
+
+        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE|102=1");
+        assertResponse("D", "11=K" + TERMS, "150=8|103=6");
+        if (reconnects) {
+            logOn(true, false);
+        }
+        cluster.matchers.forEach(matcher -> matcher.node.pause());
+        assertNotices("37=NONE", "K");
+        endOutage();
+        assertResponse("H", "11=OTHER" + BUY, "150=I|37=3|39=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAClOrdIdThatWasReusedForTheSameOrder(boolean isPrimaryIsolated) {
+        if (isPrimaryIsolated) {
+            cutOffPrimary();
+        }
+        startOutage();
+        refuseReplace("K", "OTHER");
+        refuseReplace("K", "OTHER");
+        moveToBackup(false);
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "G", FIRST_USE);
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "G", FIRST_USE);
+        fillGap(FIRST_USE_SEQ_NUM + 2);
+
+        assertHeldCancelReaches("37=3");
+    }
+
+    @Test
+    void keepsTheOrderOfAReplaceThatNamedTheFirstUse() {
+        startOutage();
+        refuseReplace("K", "OTHER");
+        refuseReplace("Z", "K");
+        refuseReuse("G");
+        moveToBackup(false);
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "G", FIRST_USE);
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "G", "11=Z|41=K" + TERMS);
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 2, "G", formatReuse("G"));
+        fillGap(FIRST_USE_SEQ_NUM + 3);
+
+        assertLastMessage("11=Z", "35=9|37=3|41=OTHER");
+        assertResponse("H", "11=Z" + BUY, "150=I|37=3");
+        assertHeldCancelReaches("37=1");
+    }
+
+    @Test
+    void refusesAResentCancelOnceIfOnlyAnUnreachableGatewayHasTheRefusal() {
+        cutOffPrimary();
+        refuseReplace("K", "OTHER");
+        assertNotices("37=3", "K");
+        moveFromIsolatedPrimary();
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "4", "123=Y|36=" + (FIRST_USE_SEQ_NUM + 1));
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "F", "11=CANCEL-K|41=K" + BUY);
+        fillGap(FIRST_USE_SEQ_NUM + 2);
+        endOutage();
+
+        assertResponse("H", "11=K" + BUY, "150=I|37=3|39=0");
+        assertThat(broker.listMessages("11=CANCEL-K"))
+                .singleElement()
+                .asString()
+                .contains("|35=9|", "|102=1|");
+    }
+
+    private static String formatReuse(String msgType) {
+        return (msgType.equals("G") ? "11=K|41=X" : "11=K") + TERMS;
+    }
+
+    private void refuseReuse(String msgType) {
+        int seqNum = broker.getNextSeqNum();
+        broker.sendMessage(msgType, formatReuse(msgType));
+        simulator.runFor(2 * SECOND_NS);
+        assertLastMessage("35=j", "380=4|45=" + seqNum);
+    }
+
+    private void moveFromIsolatedPrimary() {
+        broker.disconnect();
+        primary.powerOff();
+        simulator.runFor(20 * SECOND_NS);
+        logOn(true, false);
+    }
+
+    private void fillGap(int seqNum) {
+        broker.resendMessage(seqNum, "4", "123=Y|36=" + broker.getNextSeqNum());
+        simulator.runFor(SECOND_NS);
+    }
+
+    private void assertHeldCancelReaches(String expectedOrder) {
+        startOutage();
+        assertNotices(expectedOrder, "K");
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=CANCEL-K", expectedOrder + (expectedOrder.equals("37=NONE") ? "|35=9" : "|150=4"));
+    }
+}
