@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.testsupport.KnownIssue;
@@ -309,6 +310,34 @@ class StorageLimitScenarioTest {
                         outcome -> assertThat(outcome).contains("|35=9|", "|11=C0|"),
                         outcome -> assertThat(outcome).contains("|35=r|", "|11=C1|"),
                         outcome -> assertThat(outcome).contains("|150=4|", "|11=A0|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsTheOutcomeOfEachRefusedCancelOnceAfterAPartition(boolean reachesMatchers) {
+        venue.exchangeMessage(heavy, formatOrder("A0"));
+        floodUntilRefusalsAreUnstored();
+        SimulatedNode gateway = venue.cluster.gateways.getFirst().node;
+        for (ClusterMember member : venue.cluster.members) {
+            venue.simulator.getNetwork().blockDirection(member.node, gateway);
+            if (!reachesMatchers) {
+                venue.simulator.getNetwork().blockDirection(gateway, member.node);
+            }
+        }
+        assertThat(venue.exchangeMessages(heavy, 3, index -> formatCancel("C" + index, index == 0 ? "UNKNOWN" : "A0")))
+                .allMatch(response -> response.contains("|150=6|"));
+        venue.simulator.runFor(3 * SECOND_NS);
+
+        venue.cluster.repairAll();
+        venue.simulator.runFor(5 * SECOND_NS);
+        venue.cluster.findLeader().orElseThrow().node.kill();
+        venue.simulator.runFor(SECOND_NS);
+
+        assertThat(venue.receiveMessages(heavy, 1))
+                .satisfiesExactly(
+                        outcome -> assertThat(outcome).contains("|35=9|", "|11=C0|"),
+                        outcome -> assertThat(outcome).contains("|150=4|", "|11=C1|"),
+                        outcome -> assertThat(outcome).contains("|35=9|", "|11=C2|"));
     }
 
     @ParameterizedTest

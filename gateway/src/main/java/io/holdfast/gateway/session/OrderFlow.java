@@ -152,8 +152,10 @@ final class OrderFlow {
 
     /** Takes note of an unstored answer. Returns false if it is a repeat, or belongs to an earlier connection. */
     boolean tryRecordUnstoredAnswer(ReportDecoder answer) {
+        long receipt = Receipt.readReceipt(answer);
         boolean isNew = answer.inboundSeqNum() > lastAnsweredSeqNum
-                && Receipt.getTimeNs(Receipt.readReceipt(answer)) >= logonEpochNs;
+                && Receipt.getGatewayIndex(receipt) == client.getClientId()
+                && Receipt.getTimeNs(receipt) >= logonEpochNs;
         lastAnsweredSeqNum = isNew ? answer.inboundSeqNum() : lastAnsweredSeqNum;
         return isNew;
     }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class UnstoredAnswers {
     private static final int MAX_TOTAL_BYTES = 8 * 1024 * 1024;
 
-    /** A gateway has responded to every older request by itself. */
-    private static final long MAX_AGE_NS = 1_200_000_000L;
+    /** The refusal of a cancel is the outcome of its pending notice, so it must outlast a partition of its gateway. */
+    private static final long MAX_AGE_NS = 600_000_000_000L;
 
     private final ArrayDeque<Answer> answers = new ArrayDeque<>();
     private final Int2ObjectHashMap<Answer> firstBySessionId = new Int2ObjectHashMap<>();
