@@ -6,12 +6,13 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import java.util.SplittableRandom;
 
 /** Maps each session's report indexes, from 1, to store locators. Positions rise along a stream. */
 public final class ReportStreams {
-    private static final int TYPICAL_REPORT_BYTES = 150;
-    private static final int SAMPLE_COUNT = 8;
-    private static final int MIN_SAMPLED_REPORT_COUNT = 10_000;
+    private static final int MIN_SAMPLE_COUNT = 4;
+    private static final int MAX_SAMPLE_COUNT = 64;
+    private static final int REPORTS_PER_SAMPLE = 2000;
 
     // The flags above an element's locator, from cluster version 3.
     private static final long PURGEABLE_FLAG = 1L << 61;
@@ -41,17 +42,17 @@ public final class ReportStreams {
     /** Estimates the length of all retained reports from a sample, so that the order path need not add it up. */
     public long estimateReportBytes(int sessionId) {
         long reportCount = countReports(sessionId);
-        if (reportCount < MIN_SAMPLED_REPORT_COUNT) {
-            return reportCount * TYPICAL_REPORT_BYTES;
-        }
-        long stride = reportCount / SAMPLE_COUNT;
+        int sampleCount = Math.clamp(reportCount / REPORTS_PER_SAMPLE, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+        // Equal intervals could always hit the same kind of report in a periodic flow.
+        SplittableRandom offsets = new SplittableRandom(sessionId);
         long sampleBytes = 0;
-        for (int index = 0; index < SAMPLE_COUNT; index++) {
-            long reportIndex = getFirstReportIndex(sessionId) + index * stride + stride / 2;
+        for (int index = 0; index < sampleCount && reportCount > 0; index++) {
+            long reportIndex = getFirstReportIndex(sessionId)
+                    + (index * reportCount + (long) offsets.nextDouble((double) reportCount)) / sampleCount;
             sampleBytes +=
                     isPurged(sessionId, reportIndex) ? 0 : Locator.getMessageLength(getLocator(sessionId, reportIndex));
         }
-        return sampleBytes * stride;
+        return sampleBytes * reportCount / sampleCount;
     }
 
     public long getLocator(int sessionId, long reportIndex) {
