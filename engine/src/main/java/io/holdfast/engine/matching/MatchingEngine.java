@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ public final class MatchingEngine {
     private final VenueControls controls;
     private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
+
+    /** Replaces the counts that a close has cleared, until the reclaimer has rebuilt them. No result of a request depends on it. */
+    private final Long2LongHashMap sessionBytesAtClose = new Long2LongHashMap(-1);
+
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
     private final RequestStages stages;
@@ -347,6 +352,7 @@ public final class MatchingEngine {
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
             state.sessionOrders.clearFinishedOrders(sessionId);
+            sessionBytesAtClose.put(sessionId, getSessionBytes(sessionId));
             state.clOrdIds.clearSessionBytes(sessionId);
             if (hasRestingOrders(sessionId)) {
                 state.barriers.addEndOfDayBarrier(sessionId, previousBarrier);
@@ -431,7 +437,9 @@ public final class MatchingEngine {
 
     /** Returns about how much memory the session's orders and ClOrdIDs take. */
     public long getSessionBytes(int sessionId) {
-        return state.clOrdIds.getSessionBytes(sessionId);
+        return Math.max(
+                state.clOrdIds.getSessionBytes(sessionId),
+                reclaimer.hasWork() ? sessionBytesAtClose.get(sessionId) : 0);
     }
 
     public StorageQuota getStorageQuota() {
