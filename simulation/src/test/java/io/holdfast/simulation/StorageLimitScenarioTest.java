@@ -181,6 +181,26 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void hasRoomForBothReportsOfEachFillOfASweep() {
+        List<ScriptedBroker> makers = List.of(heavy, venue.logOn(1));
+        // The taker's firm holds 7 of 15 parts, so only the other one is restricted.
+        for (int batch = 0; !isRestricted(); batch++) {
+            venue.exchangeMessages(
+                    makers.get(batch % 15 % 2), 100, _ -> addRoutingField(formatOrder(allocateId())) + LONG_PARTIES);
+        }
+
+        sendRequests(
+                venue.logOn(3),
+                1,
+                _ -> addRoutingField("D|11=SWEEP|55=SYM0|54=2|38=1000000|40=2|44=5|59=3") + LONG_PARTIES);
+
+        venue.cluster.waitUntil("the sweep", () -> venue.getLeaderGauge("resting_orders") == 0);
+        venue.simulator.runFor(SECOND_NS);
+        // The rest is for the log and two images.
+        assertThat(venue.getLeaderGauge("report_store_bytes")).isLessThan(DISK_BUDGET_BYTES * 80 / 100);
+    }
+
+    @Test
     void resendsEveryAnswerOfARestrictedFirm() {
         floodUntilRestricted();
         String seqNum = venue.exchangeMessage(heavy, formatStatus("LAST")).replaceFirst(".*\\|34=(\\d+)\\|.*", "$1");

@@ -14,7 +14,6 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.GatewaySet;
-import io.holdfast.protocol.Messages;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -115,13 +114,13 @@ public final class BudgetMonitor {
     /** Returns false if it must be repeated at once. */
     private boolean sampleUsage(long nowNs) {
         EngineCounters counters = engine.getVenue().getCounters();
-        // A cancel's report repeats its order's fields. It may neither be refused nor lose its own, so the longest must
-        // fit too.
-        long maxFieldBytes = counters.restingOrderCount() * Messages.MAX_ATTRIBUTES_LENGTH;
-        StorageSize baseUsage = estimateUsage(
-                counters, Math.min(maxFieldBytes, engine.getVenue().estimateOpenAttributeBytes()));
-        long reserveBytes = Math.max(0, estimateUsage(counters, maxFieldBytes).diskBytes() - baseUsage.diskBytes());
-        StorageSize budget = members.findMajorityBudget(baseUsage.addDiskBytes(reserveBytes));
+        // Every report of an order repeats its fields.
+        long orderFieldBytes = engine.getVenue().estimateOpenAttributeBytes();
+        StorageSize baseUsage = estimateUsage(counters, orderFieldBytes);
+        StorageSize maxUsage = estimateUsage(
+                counters, orderFieldBytes + counters.restingOrderCount() * StorageSize.ORDER_RESERVE_BYTES);
+        long reserveBytes = Math.max(0, maxUsage.diskBytes() - baseUsage.diskBytes());
+        StorageSize budget = members.findMajorityBudget(maxUsage);
         usage = baseUsage.addCountedReserve(budget, reserveBytes);
         updateRestrictedSessions(budget, baseUsage);
         metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
@@ -140,18 +139,18 @@ public final class BudgetMonitor {
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }
 
-    private StorageSize estimateUsage(EngineCounters counters, long cancelFieldBytes) {
+    private StorageSize estimateUsage(EngineCounters counters, long extraReportBytes) {
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
         return StorageSize.estimateUsage(
                         counters,
                         engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
                         engine.getVenue().estimateImageBytes(),
                         logSizes,
-                        cancelFieldBytes)
+                        extraReportBytes)
                 .addDiskBytes(archiveBytes.getAsLong());
     }
 
-    /** {@code baseUsage} excludes the reserve for the fields of cancels. */
+    /** {@code baseUsage} excludes the reserve of the resting orders. */
     private void updateRestrictedSessions(StorageSize budget, StorageSize baseUsage) {
         boolean wasEmpty = restrictedSessions.isEmpty();
         restrictedSessions.clear();

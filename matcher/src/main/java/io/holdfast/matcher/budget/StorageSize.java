@@ -3,6 +3,7 @@ package io.holdfast.matcher.budget;
 import io.holdfast.config.FairShare;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineCounters;
+import io.holdfast.protocol.Messages;
 
 /** An amount of one matcher's memory and disk space: what it has, or what the replicated state needs. */
 record StorageSize(long memoryBytes, long diskBytes) {
@@ -12,6 +13,13 @@ record StorageSize(long memoryBytes, long diskBytes) {
     // report.
     private static final long CANCEL_MEMORY_BYTES = 64;
     static final long CANCEL_REPORT_BYTES = 176;
+
+    /**
+     * An order ends with a cancel, which may neither be refused nor lose its fields, or with a fill, which
+     * adds the taker's report but no ClOrdID to the two images.
+     */
+    static final long ORDER_RESERVE_BYTES =
+            Messages.MAX_ATTRIBUTES_LENGTH + CANCEL_REPORT_BYTES - 2 * CANCEL_MEMORY_BYTES;
 
     /** A byte of a gateway's records takes up to this many of disk, with its outcome and the log, and the inverse of memory. */
     private static final int BACKLOG_FACTOR = 3;
@@ -26,19 +34,19 @@ record StorageSize(long memoryBytes, long diskBytes) {
     private static final long EXTRA_LOG_SEGMENT_COUNT = 5;
 
     /**
-     * Returns what a matcher needs at the peak of a snapshot, once every resting order has been cancelled. The reports of those cancels have
-     * {@code cancelFieldBytes} of routing and regulatory fields in all.
+     * Returns what a matcher needs at the peak of a snapshot, once every resting order has been cancelled.
+     * The reports then take {@code extraReportBytes} more than cancels without optional fields would add.
      */
     static StorageSize estimateUsage(
             EngineCounters counters,
             long usedStateBytes,
             long currentImageBytes,
             RaftConfig.Sizes logSizes,
-            long cancelFieldBytes) {
+            long extraReportBytes) {
         long cancelMemoryBytes = counters.restingOrderCount() * CANCEL_MEMORY_BYTES;
         long imageBytes = currentImageBytes + cancelMemoryBytes;
         long reportBytes =
-                counters.storeBytes() + counters.restingOrderCount() * CANCEL_REPORT_BYTES + cancelFieldBytes;
+                counters.storeBytes() + counters.restingOrderCount() * CANCEL_REPORT_BYTES + extraReportBytes;
         // The log is smaller than its results, and a quarter of it outlasts each snapshot.
         long logBytes =
                 Math.min(Math.max(logSizes.snapshotThresholdBytes(), imageBytes), reportBytes + imageBytes) * 5 / 4
