@@ -27,3 +27,4 @@ Each resting order [reserves room](bug-live-cancel-refused-for-fields.md) for it
 
 **Cost.** A new Reason. At that level, the ClOrdIDs between the last accepted and the latest one are unknown, and an
 unstored outcome is lost if its connection ends first.
+A [later change](bug-unstored-refusal-loses-clordid.md) keeps 250 of those ClOrdIDs for each session.

@@ -12,7 +12,6 @@ The replace got 102=99, although it was the session's first.
 
 **Test.** `StorageLimitScenarioTest.acceptsAnEndingReplaceThatNamesAnUnansweredRefusedCancel`.
 
-**Still open.** Beyond the session's allowance, a refused cancel stores nothing, so its ClOrdID leads to no order, answered or not.
-`acceptsACancelThatNamesARefusedCancelBeyondTheAllowance` is expected to fail. No fix was tried.
+Beyond the session's allowance, the ClOrdID of a refused cancel needed [another fix](bug-unstored-refusal-loses-clordid.md).
 
 **Cost.** A map entry for each such request, and one more cache lookup for a cancel of a restricted firm, or of a session with a cancel rate limit.

@@ -34,3 +34,5 @@ reported with them. The usage stayed at or below 72%, and the files ended at 211
 Beyond those 4%, an order takes about 2.2 KB instead of 0.9 KB, so 1 GB holds 450,000 instead of 1.1 million.
 2 million resting orders add 1.0 GB to the usage on the recommended 40 GB, and 1.9 GB on 16 GB. By that
 arithmetic, a [long day](snapshot-compression.md) on 16 GB ends at 93% instead of 81%, so its heavier firms are refused. That day was not rerun.
+
+A [later change](bug-reserve-restricts-light-firm.md) counts less of the reserve as usage.

@@ -1,25 +1,35 @@
-# A resent cancel that names a refused replace can miss its order (open)
+# A resent request took a reused ClOrdID, and a cancel ended the wrong order
 
-**Found by** a model that checked a record of brokers' messages. A model that followed that lead ran 300 random chains of replaces and cancels
-through outages, gateway losses and resends in the simulation. The 200 that reused no ClOrdID all reached their orders. Two cases remain.
+**Found by** a model that checked a record of brokers' messages, and one that followed that lead with random chains of replaces and cancels.
 
-## Every record of the refusal is unreachable
-
-**Symptom.** On real processes, an isolated gateway refused replace Y, gave a notice for a cancel of Y, and was killed. At the backup, the broker
-gap-filled Y and resent the cancel. It got "Unknown order", and the order stayed open after the gateway's return.
-
-**Why it stays.** The reachable nodes have the same input as if Y were a gap-filled new order. They must answer, because that gateway may never return.
-The cancel has exactly one outcome, and a rejected cancel cancels nothing. So the later copy cannot apply.
-
-## The ClOrdID was reused after 380=4
-
-**Symptom.** In the simulation, replaces of two orders with the ClOrdID K got 380=4, and their gateway was lost. The broker resent both, and a
+**Symptom.** Replaces of two orders with the ClOrdID K got 380=4, and their gateway was lost. The broker resent both, and a
 cancel of K. The second replace was a duplicate, and the cancel ended the first one's order.
 
 **Cause.** The rejects were lost with the gateway, so each resend gets an answer, which uses its ClOrdID up.
 
-**Attempt.** A resend left its ClOrdID free if the matchers had a later refusal of it. That passed the test below, but 11 of the 100 chains with
-reuse still differed from "the latest use decides", against 14. Not all of those were traced. If the lost gateway had not answered the reuse, the
-matchers cannot tell it from a duplicate, which must be refused. The gateway's cache would also still give K to the first resend. The change was undone.
+**First attempt.** A resend left its ClOrdID free if the matchers had a later refusal of it. It was undone for two reasons. The gateway's cache still gave K
+to the first resend. And without a record of the refusal, the matchers cannot tell the reuse from a duplicate.
 
-**Test.** `ClOrdIdChainScenarioTest.appliesAResentCancelToTheLatestUseOfARefusedClOrdId` is expected to fail.
+**Fix.** One rule for each of those.
+
+| the matchers have | rule |
+| --- | --- |
+| A later refusal of K, for another order or for none | The resend is answered as a duplicate, which changes neither their state nor the cache. A resend in between keeps the order of its own refusal. |
+| No such refusal | The resend takes K. If a duplicate then names another order or none, K stays in use but leads to no order, and a new Reason tells the gateway. A cancel of K is refused. |
+
+The second rule also applies to a true duplicate of a resent replace. INTERFACE.md lets the ClOrdID of each refused replace lead to its order, which
+cannot hold for both, and a refused cancel does less harm than a wrong one.
+
+**Tests.** `ResentReuseScenarioTest` and `ClOrdIdChainScenarioTest.appliesAResentCancelToTheLatestUseOfARefusedClOrdId`.
+
+**Cost.** A new Reason and a new state region, from cluster version 4.
+
+## If every record of the refusal is unreachable
+
+INTERFACE.md promises that a refused ClOrdID leads to its order "unless the only record of that refusal is on a node that is down or cut off".
+
+An isolated gateway refuses replace Y, gives a notice for a cancel of Y, and is killed. At the backup, the broker gap-fills Y and resends the cancel, which gets
+"Unknown order". The reachable nodes have the same input as if Y were a gap-filled new order, and must answer, because that gateway may never return. The cancel has exactly
+one outcome, so the later copy cannot apply. `ResentReuseScenarioTest.refusesAResentCancelOnceIfOnlyAnUnreachableGatewayHasTheRefusal` pins this.
+
+Likewise, if the broker resends the first use of K and gap-fills its reuse, no reachable node has any trace of the reuse, so K leads to the first order.
