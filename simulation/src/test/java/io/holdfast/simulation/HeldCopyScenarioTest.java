@@ -118,6 +118,28 @@ class HeldCopyScenarioTest {
         assertOutcomes("C0", "C1", "C2");
     }
 
+    @Test
+    void keepsTheOrderOfTheReserveFileAfterTheJournalIsLost() {
+        SimulatedNode holder = startNode(3);
+        holdCancel(0);
+        origin.getDisk().setFull(true);
+        IntStream.range(1, 3).forEach(this::holdCancel);
+        broker.disconnect();
+        origin.kill();
+        holder.kill();
+        origin.getDisk().setFull(false);
+        origin.getDisk().removeFile("journal");
+
+        origin.start();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(15 * SECOND_NS);
+        holder.start();
+        waitUntilRestingOrderCount(0);
+        broker.logOn(true);
+
+        assertOutcomes("C0", "C1", "C2");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {SessionVenue.PRIMARY, SessionVenue.BACKUP})
     void appliesTheCancelsAfterADestroyedOneWithoutACopyBeforeTheLogonReply(boolean isAtBackup) {

@@ -56,6 +56,10 @@ public final class RecordStream {
     private boolean isMarkUrgent;
 
     private long firstMarkPosition = NEVER;
+
+    /** Where entries of the previous process may be missing. A journal without a mark may have lost those at its end. */
+    private final long damagePosition;
+
     private boolean mayPassDamage;
     private boolean isBypassed;
     private long bypassedPosition;
@@ -76,6 +80,8 @@ public final class RecordStream {
         transmitPosition = journal.getRecovered().startPosition();
         committedPosition = transmitPosition;
         recoveredEndPosition = unreleased.getTail();
+        damagePosition = Math.min(
+                journal.getRecovered().damagePosition(), getRecoveredMark() == 0 ? recoveredEndPosition : NEVER);
         lastJournalWriteNs = environment.getClock().getNanoTime();
         markEncoder.wrapAndApplyHeader(markBuffer, 0, new MessageHeaderEncoder());
     }
@@ -195,7 +201,7 @@ public final class RecordStream {
 
     /** Tells whether all entries before the journal's damage are committed, and those after it await {@link #passDamage}. */
     public boolean isWaitingAtDamage() {
-        return isAtDamage() && committedPosition >= journal.getRecovered().damagePosition();
+        return isAtDamage() && committedPosition >= damagePosition;
     }
 
     /** Returns the next entries of the previous process, or none until they are read. Requires {@link #isWaitingAtDamage}. */
@@ -259,9 +265,7 @@ public final class RecordStream {
     }
 
     private boolean isAtDamage() {
-        return !mayPassDamage
-                && transmitPosition >= journal.getRecovered().damagePosition()
-                && transmitPosition < recoveredEndPosition;
+        return !mayPassDamage && transmitPosition >= damagePosition && transmitPosition < recoveredEndPosition;
     }
 
     private ByteQueue readEntriesToTransmit() {
