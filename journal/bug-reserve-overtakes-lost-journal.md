@@ -11,7 +11,8 @@ of their predecessors.
 
 **Fix.** The end of a journal without a mark counts as damage. The reserve's requests then become copies, which the leader defers.
 
-**Test.** `HeldCopyScenarioTest.keepsTheOrderOfTheReserveFileAfterTheJournalIsLost`.
+**Test.** `HeldCopyScenarioTest.keepsTheOrderOfTheReserveFileAfterTheJournalIsLost`. On real processes, with a file size limit in place of a full disk,
+the order was 2, 3, 1 before the fix and 1, 2, 3 with it.
 
 **Cost.** As after a damaged journal: those cancels wait for their predecessors or a Logon. If the disk is still full, the gateway waits 2 s
-and then submits them as before.
+and then submits them as before, because it can serve nobody until then. That is a known issue with an expected failure.

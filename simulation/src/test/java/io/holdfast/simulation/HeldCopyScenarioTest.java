@@ -120,24 +120,16 @@ class HeldCopyScenarioTest {
 
     @Test
     void keepsTheOrderOfTheReserveFileAfterTheJournalIsLost() {
-        SimulatedNode holder = startNode(3);
-        holdCancel(0);
-        origin.getDisk().setFull(true);
-        IntStream.range(1, 3).forEach(this::holdCancel);
-        broker.disconnect();
-        origin.kill();
-        holder.kill();
-        origin.getDisk().setFull(false);
-        origin.getDisk().removeFile("journal");
-
-        origin.start();
-        cluster.matchers.forEach(matcher -> matcher.node.start());
-        simulator.runFor(15 * SECOND_NS);
-        holder.start();
-        waitUntilRestingOrderCount(0);
-        broker.logOn(true);
+        restartWithReserveFileOnly(/* isDiskFull= */ false);
 
         assertOutcomes("C0", "C1", "C2");
+    }
+
+    @Test
+    void keepsTheOrderOfTheReserveFileAfterTheJournalIsLostIfTheDiskStaysFull() {
+        restartWithReserveFileOnly(/* isDiskFull= */ true);
+
+        KnownIssue.expectFailure("[\"C1\", \"C2\", \"C0\"]", () -> assertOutcomes("C0", "C1", "C2"));
     }
 
     @ParameterizedTest
@@ -463,6 +455,26 @@ class HeldCopyScenarioTest {
         assertThat(broker.listMessages("150=4"))
                 .map(message -> SessionVenue.getField(message, 11))
                 .containsExactly(expectedClOrdIds);
+    }
+
+    private void restartWithReserveFileOnly(boolean isDiskFull) {
+        SimulatedNode holder = startNode(3);
+        holdCancel(0);
+        origin.getDisk().setFull(true);
+        IntStream.range(1, 3).forEach(this::holdCancel);
+        broker.disconnect();
+        origin.kill();
+        holder.kill();
+        origin.getDisk().setFull(isDiskFull);
+        origin.getDisk().removeFile("journal");
+
+        origin.start();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(15 * SECOND_NS);
+        origin.getDisk().setFull(false);
+        holder.start();
+        waitUntilRestingOrderCount(0);
+        broker.logOn(true);
     }
 
     private void destroyFirstCancelInJournal() {
