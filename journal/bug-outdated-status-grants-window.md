@@ -16,3 +16,6 @@ links for 1.5 s and deliver the first segment 20 ms ahead of the rest, 12 of 12 
 
 **Cost.** After a matcher's silence of over 250 ms, orders and Logons for it wait for up to one round trip. A failover to a matcher that was
 heard throughout does not wait. Orders that were transmitted in the partition's first 250 ms remain in doubt, and can still execute.
+
+**Later changes.** The rule now [covers a gateway's pause](bug-paused-gateway-uses-outdated-window.md), and
+[exempts an echo under 750 ms old](bug-bursty-link-refuses-orders.md).

@@ -609,7 +609,7 @@
            description="Term of the highest committed entry that this process has seen, 0 if none"/>
     <field name="witnessedIndex" id="2" type="int64"/>
     <field name="hearsMatcher" id="3" type="Flag"
-           description="A message from this matcher arrived recently"/>
+           description="A message from this matcher arrived recently, and no read of the gateway's journal has been pending for 1 s"/>
     <field name="directoryVersion" id="4" type="int64"
            description="The highest SessionDefinition version held"/>
     <field name="fenceTerm" id="5" type="int64" sinceVersion="2"

@@ -78,6 +78,71 @@ class GatewayPartitionScenarioTest {
         assertNoSellTrades();
     }
 
+    /** The statuses from before the outage wait in the socket of the seller's gateway, and grant a window. */
+    @Test
+    void appliesAHeldCancelFirstAlthoughTheSellersGatewayWasPaused() {
+        venue.getSeller().logOn(true);
+        venue.runForMs(1000);
+        venue.backup.pause();
+        venue.runForMs(100);
+        venue.cluster.members.forEach(member -> network.partition(member.node, venue.primary));
+        venue.cluster.matchers.forEach(matcher -> network.blockDirection(matcher.node, venue.backup));
+        venue.runForMs(300);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+
+        venue.backup.resume();
+        venue.simulator.schedule(130 * MILLISECOND_NS, network::healAll);
+
+        assertNoSellTrades();
+    }
+
+    /** The gateway runs for less than a round trip at a time, so each echo is from before its latest pause. */
+    @Test
+    void acceptsOrdersBetweenShortPausesOfTheGateway() {
+        assertAcceptsOrdersBetweenStalls(venue.backup::pause, venue.backup::resume);
+    }
+
+    /** Each burst echoes only statuses from before the latest silence. */
+    @Test
+    void acceptsOrdersOnLinksThatDeliverInBursts() {
+        assertAcceptsOrdersBetweenStalls(this::stallSellerLinks, () -> setSellerLinkDelay(40));
+    }
+
+    private void assertAcceptsOrdersBetweenStalls(Runnable startStall, Runnable endStall) {
+        ScriptedBroker seller = venue.getSeller();
+        seller.logOn(true);
+        setSellerLinkDelay(40);
+        venue.runForMs(2000);
+
+        for (int index = 0; index < 16; index++) {
+            startStall.run();
+            seller.sendMessage("D", "11=S" + index + "|55=SYM0|54=2|38=1|40=2|44=6");
+            venue.runForMs(320);
+            endStall.run();
+            venue.runForMs(30);
+        }
+        venue.runForMs(2000);
+
+        assertThat(seller.listMessages("150=0")).hasSize(16);
+    }
+
+    /** Everything that is sent in the next 320 ms arrives 360 ms from now. */
+    private void stallSellerLinks() {
+        for (int elapsedMs = 0; elapsedMs < 320; elapsedMs += 10) {
+            int delayMs = 360 - elapsedMs;
+            venue.simulator.schedule(elapsedMs * MILLISECOND_NS, () -> setSellerLinkDelay(delayMs));
+        }
+    }
+
+    private void setSellerLinkDelay(int delayMs) {
+        LinkConditions conditions = LinkConditions.IDEAL.withDelayNs(delayMs * MILLISECOND_NS);
+        for (ClusterMember matcher : venue.cluster.matchers) {
+            network.setLinkConditions(matcher.node, venue.backup, conditions);
+            network.setLinkConditions(venue.backup, matcher.node, conditions);
+        }
+    }
+
     private void assertNoSellTrades() {
         ScriptedBroker seller = venue.getSeller();
         for (int index = 0; index < 300; index++) {

@@ -263,8 +263,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     public boolean hasWindow() {
+        // nowNs does not show a pause that began in this iteration.
         return !isLimitedToRecords()
-                && !recipient.isStatusOutdated()
+                && !recipient.isStatusOutdated(environment.getClock().getNanoTime())
                 && inFlight.hasCapacity(windowBytes, recordSlotCount);
     }
 

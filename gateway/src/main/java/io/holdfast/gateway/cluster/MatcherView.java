@@ -12,6 +12,9 @@ final class MatcherView {
     /** Three missed status intervals. Failover does not depend on it: a new leader announces itself. */
     private static final long SILENCE_TIMEOUT_NS = 250_000_000L;
 
+    /** A leader withdraws its window after 1 s without a batch, and an idle gateway sends one every 250 ms. */
+    private static final long MIN_OUTDATED_ECHO_AGE_NS = 750_000_000L;
+
     /** More in one iteration has waited for this gateway, and would have done so under any leader. */
     private static final int MAX_PROMPT_INPUT_BYTES = 48 * 1024;
 
@@ -37,9 +40,10 @@ final class MatcherView {
     /** Rises whenever the matcher may have dropped the requests and subscriptions that it has received. */
     int inputEpoch;
 
-    /** The sentTimeNs of the last GatewayStatus that was sent while this matcher was not heard. */
+    /** The sentTimeNs of the last GatewayStatus that was sent while this matcher was not heard, or that ended a pause. */
     private long unheardStatusNs = Long.MIN_VALUE;
 
+    private long statusSentNs;
     private long echoedTimeNs = MatcherStatusDecoder.echoedTimeNsNullValue();
     private int iterationBytes;
     private long iterationEndNs;
@@ -55,6 +59,7 @@ final class MatcherView {
         inputEpoch++;
         state = NodeState.RECOVERING;
         heardNs = nowNs;
+        statusSentNs = nowNs;
         roundTrip.reset();
     }
 
@@ -81,14 +86,21 @@ final class MatcherView {
 
     void onStatusSent(long nowNs) {
         roundTrip.onStarted(nowNs);
-        if (!isHeard(nowNs)) {
+        if (!isHeard(nowNs) || wasGatewayPaused(nowNs)) {
             unheardStatusNs = nowNs;
         }
+        statusSentNs = nowNs;
     }
 
-    /** A link that survives a silence first delivers statuses from its start, whose window may have been withdrawn since. */
-    boolean isStatusOutdated() {
-        return echoedTimeNs != MatcherStatusDecoder.echoedTimeNsNullValue() && echoedTimeNs < unheardStatusNs;
+    /** A link that survives a silence or a pause first delivers statuses from its start, whose window may have been withdrawn since. */
+    boolean isStatusOutdated(long nowNs) {
+        return echoedTimeNs != MatcherStatusDecoder.echoedTimeNsNullValue()
+                && nowNs - echoedTimeNs >= MIN_OUTDATED_ECHO_AGE_NS
+                && (echoedTimeNs < unheardStatusNs || wasGatewayPaused(nowNs));
+    }
+
+    private boolean wasGatewayPaused(long nowNs) {
+        return nowNs - statusSentNs >= SILENCE_TIMEOUT_NS;
     }
 
     void countInput(int length, long nowNs) {

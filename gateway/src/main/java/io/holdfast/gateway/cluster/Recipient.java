@@ -29,8 +29,8 @@ public final class Recipient {
         return changedNs;
     }
 
-    boolean isStatusOutdated() {
-        return matcher != null && matcher.isStatusOutdated();
+    boolean isStatusOutdated(long nowNs) {
+        return matcher != null && matcher.isStatusOutdated(nowNs);
     }
 
     @Nullable
