@@ -17,3 +17,5 @@ fail exact trails of version 4. A takeover with 141=Y skips no number at all.
 `TrailAmendmentTest.marksEpochThatWasFencedBeforeClusterVersion4AsUnclosed` is expected to fail.
 
 **Cost:** Such a date exits with 1 even if no message is missing.
+
+A model that tested this fix found that it missed the days of 0fc5799f, whose default lease is 4,194,304. The check now uses that number, and so does `TrailCheckTest`.

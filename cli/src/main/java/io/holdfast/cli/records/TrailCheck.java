@@ -2,12 +2,14 @@ package io.holdfast.cli.records;
 
 import io.holdfast.cli.CommandException;
 import io.holdfast.cli.operator.StoredMessage;
-import io.holdfast.config.MatcherSettings;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Finds where a printed trail may differ from what the broker has received. */
 final class TrailCheck {
+    /** The default of the releases before cluster version 4, which is below the current one. */
+    private static final long VERSION_3_SEQUENCE_LEASE = 1 << 22;
+
     private static final int MAX_NAMED_COUNT = 20;
 
     private final List<TrailAmender> amenders = new ArrayList<>();
@@ -31,8 +33,7 @@ final class TrailCheck {
         if (message.seqNum() == 0) {
             return;
         }
-        if (lastUnindexedSeqNum != 0
-                && message.seqNum() - lastUnindexedSeqNum >= MatcherSettings.DEFAULT.sequenceLease()) {
+        if (lastUnindexedSeqNum != 0 && message.seqNum() - lastUnindexedSeqNum >= VERSION_3_SEQUENCE_LEASE) {
             addDoubt("a gateway may have sent messages from 34=" + (lastUnindexedSeqNum + 1) + " on without a record");
         }
         lastUnindexedSeqNum = message.runIndex() < 0 ? message.seqNum() : 0;

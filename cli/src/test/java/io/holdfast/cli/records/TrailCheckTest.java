@@ -12,7 +12,7 @@ class TrailCheckTest {
 
     @Test
     void namesSkippedLeaseFromBeforeClusterVersion4() {
-        addMessages(/* runIndex= */ -1, 2, 0, 5_000_004);
+        addMessages(/* runIndex= */ -1, 2, 0, 4_194_308);
 
         assertThatThrownBy(check::requireExactTrail).hasMessageContaining("from 34=3 on without a record");
     }
