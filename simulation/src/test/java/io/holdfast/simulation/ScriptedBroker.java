@@ -106,7 +106,7 @@ final class ScriptedBroker implements ConnectionHandler {
         node.start();
     }
 
-    private void sendLogon(String fields) {
+    void sendLogon(String fields) {
         sendMessage(
                 "A",
                 "98=0|108=30|" + fields + "|553=" + entry.username() + "|554="

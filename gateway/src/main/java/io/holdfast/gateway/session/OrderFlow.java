@@ -29,6 +29,9 @@ final class OrderFlow {
     /** A leader gets this much time to answer, even if the gateway's own delay has used up the deadline. */
     private static final long MIN_LEADER_TIME_NS = 400_000_000L;
 
+    /** An election gets this much time, even if the broker's backlog has used up the deadline. */
+    private static final long MIN_ELECTION_TIME_NS = 500_000_000L;
+
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
 
@@ -298,7 +301,9 @@ final class OrderFlow {
     }
 
     private boolean hasWaitedForLeader(long startWaitClockNs) {
-        return client.getLeaderLink() == null || client.getWaitClockNs() - startWaitClockNs >= MIN_LEADER_TIME_NS;
+        return client.getLeaderLink() == null
+                ? client.getLeaderlessNs() >= MIN_ELECTION_TIME_NS
+                : client.getWaitClockNs() - startWaitClockNs >= MIN_LEADER_TIME_NS;
     }
 
     /**

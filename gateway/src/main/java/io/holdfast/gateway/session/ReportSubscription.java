@@ -6,6 +6,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
+import java.util.BitSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class ReportSubscription {
     private static final int NO_LEADER = -1;
 
-    /** Longer than most elections. The replicas then take turns of this length, because one may lag or drop the stream. */
+    /** Longer than most elections. The replica is selected again at this interval, because it may lag or drop the stream. */
     private static final long REPLICA_INTERVAL_NS = 250_000_000L;
 
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);
     private final SubscribeEncoder encoder = new SubscribeEncoder();
+    private final BitSet triedReplicas = new BitSet();
     private final ClusterClient client;
     private final Recipient recipient;
 
@@ -30,6 +32,8 @@ final class ReportSubscription {
     private int informedLeaderNumber = NO_LEADER;
     private @Nullable Link replicaLink;
     private long replicaIntervalIndex;
+    private int replicaIndex;
+    private long selectionReportIndex;
 
     ReportSubscription(ClusterClient client, int sessionId, int sessionEpoch) {
         this.client = client;
@@ -78,12 +82,30 @@ final class ReportSubscription {
             informedLeaderNumber = NO_LEADER;
         }
         if (replicaLink == null && intervalIndex > 0) {
-            Link link = client.selectReplica(_ -> false);
+            Link link = selectReplica(nextReportIndex);
             if (link != null && trySubscribe(link, nextReportIndex)) {
                 replicaLink = link;
                 replicaIntervalIndex = intervalIndex;
             }
         }
+    }
+
+    /** Keeps a replica that has sent reports, and otherwise tries each one once. Other sessions share the client's rotation. */
+    private @Nullable Link selectReplica(long nextReportIndex) {
+        boolean hasAdvanced = nextReportIndex != selectionReportIndex;
+        Link link = client.selectReplica(candidate -> hasAdvanced
+                ? candidate.getPeer().index() != replicaIndex
+                : triedReplicas.get(candidate.getPeer().index()));
+        if (link == null) {
+            triedReplicas.clear();
+            link = client.selectReplica(_ -> false);
+        }
+        if (link != null) {
+            replicaIndex = link.getPeer().index();
+            triedReplicas.set(replicaIndex);
+            selectionReportIndex = nextReportIndex;
+        }
+        return link;
     }
 
     /** A {@code nextReportIndex} of 0 ends the stream. */
