@@ -207,3 +207,17 @@ The model that changed the storage budget accepted the set-up of `AuditAfterTake
 
 A model that did not write them read those of `ArchivedNumbersTest`, `Transcript`, `OrderTrackerTest`, `GatewayPartitionScenarioTest`, `OverdueCancelScenarioTest` and
 `StorageLimitScenarioTest`. They follow a changed signature or move set-up into a method, and remove no assertion. `state-layouts.txt` only gains columns and a region of version 4.
+
+## Changes from d246892c to 8caafc37
+
+Two models that did not write them read them. "The Logout sentence" is that of INTERFACE.md on the MsgSeqNum that a refusal's Logout takes.
+
+| change | verdict |
+| --- | --- |
+| Five expected failures became checks, in the scenario tests of counted Logouts, sequence repair, ClOrdID chains and storage limits | Stricter. |
+| `repeatsNoFillIfTheBrokerSendsOnItsConnectionAfterTheRefusal` expects reply 7 instead of 6 | As strict. The Logout sentence allows it. |
+| `SessionMoveTest` expects a Heartbeat with the Logout's number, and then 34=4 | As strict. The Logout sentence allows the shift. Only docs/fix-spec.md mentions the Heartbeat. |
+| The expected failure for a deferred 35=3 became a check for 35=j | Stricter, but for another answer. "Session messages are gap-filled" allows the missing 35=3. |
+| `resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` needs 252 refusals instead of 2 to fail | Stricter. Another test asserts the old case. |
+| The first test of `StorageSizeTest` passed one order's reserve as the total | Weaker, by mistake. Not accepted. |
+| The fixture of `AuditCommandTest`, and its doubt before cluster version 3 | As strict or stricter. |
