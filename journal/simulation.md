@@ -358,3 +358,24 @@ One of 4,000 seeds from 42,000,000 failed. The second seed is from another run.
 | --- | --- | --- |
 | 42000399 | Product, known issue | A cancel that named a refused order got no notice in an outage. A print showed that the gateway was still loading the session's orders, as in 30000800. |
 | 5020000542 | Product, known issue | The only matcher's disk was full, so the storage budget restricted the firm from 4.5 to 5.5 s. The audit's last 148 status answers in that time were not stored, and a resend gap-filled them, as in 41000096. |
+
+## The failing seeds of 8caafc37 and d6b8aaad
+
+All three were traced on d6b8aaad. The first two also fail on 65b6b370. The third draws other faults there, and passes.
+
+| seed | fault of | cause |
+| --- | --- | --- |
+| 5020001616 | Product, known issue | A resend gap-filled a restricted firm's status answers, as in 5020000542. The matcher's disk had room again from 5.2 s, but the restriction lasted until 6.7 s. Prints showed why: a leader without restrictions announces its budget once a second, and the gateways linked just after the announcement at 5.7 s. Meanwhile the broker's resent requests used up its reserve, so 11 status answers were not stored. |
+| 5020001650 | Product, known issue | [A leader whose delay was below a raised margin stayed](bug-window-limited-leader-stays.md). The failure timeout was 50 ms, the window 4 KiB, and the delay 10 ms in each direction. From 1.3 s, the session's wait grew by 0.3 s a second, until it got pending notices at 4.7 s. The check named a follower's hung disk only because that was the last fault. With a failure timeout of 10 ms, the leader hands over at 1.4 s and the seed passes. |
+| 5040001376 | Checker, unchanged | Two held cancels got their outcomes after later requests. Their gateway restarted on an old disk, and the other gateway, which had their only copies, had no link to the leader at the Logon. That is the documented exception for unreachable copies. |
+
+In 5040001376, that other gateway had connected to the paused matcher, whose host then lost power for 3 ms. The gateway sends nothing while
+it waits in a handshake, so it got no TCP reset, and would have redialed only after the handshake timeout of 3 s. The checker expects every
+link back 1 s after a fault. It stays that strict, since this takes a host that reboots within those 3 s.
+A script of these faults, which was not kept, had the same results on 65b6b370 and d6b8aaad:
+
+| the paused matchers are | the held cancel |
+| --- | --- |
+| Without power for 3 ms | Is overtaken |
+| Without power for 3 s | Keeps its order |
+| Killed and restarted | Keeps its order |
