@@ -52,6 +52,9 @@ public final class GatewayNode implements Agent {
     private static final long SHUTDOWN_TIMEOUT_NS = 3_000_000_000L;
     private static final long HISTORY_COPY_TIMEOUT_NS = 1_000_000_000L;
 
+    /** Leaves the rest of {@link #SHUTDOWN_TIMEOUT_NS} for the closing records of sessions whose brokers are behind with reading. */
+    private static final long SHUTDOWN_DISCONNECT_TIMEOUT_NS = 2_500_000_000L;
+
     /** A smaller venue's first load is light enough for cold code, and should not wait for the warm-up. */
     private static final int MIN_WARM_UP_SESSION_COUNT = 1000;
 
@@ -231,6 +234,9 @@ public final class GatewayNode implements Agent {
         directory.getLimits().updateRestrictions(records.getUncommittedBytes(), client.getLeaderlessNs(), nowNs);
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
+        if (onShutdown != null && nowNs - shutdownStartNs >= SHUTDOWN_DISCONNECT_TIMEOUT_NS) {
+            scheduler.disconnectSessions();
+        }
         records.doWork(nowNs);
         client.setMayHaveCancels(
                 copyLinks.hasUncommittedRequests()

@@ -481,6 +481,46 @@ class CountedLogoutScenarioTest {
     }
 
     @Test
+    void closesTheSessionOfASlowReaderBeforeTheGatewayExits() {
+        startBlockedResend();
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.runForMs(100);
+
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        venue.primary.execute(() -> gateway.requestShutdown(() -> venue.simulator.schedule(0, venue.primary::kill)));
+        venue.runForMs(3500);
+        venue.broker.closeConnection();
+
+        assertThat(recoverFills(BACKUP)).hasSize(BACKLOG_FILL_COUNT);
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isLessThan(BACKLOG_FILL_COUNT + 100);
+        assertThat(venue.broker.listMessages("35=j")).singleElement().asString().contains("|379=BAD|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void repeatsNoFillAfterALogoutThatFollowsTheRefusalOfAStandby(int clockOffsetS) {
+        ScriptedBroker standby = venue.createStandby();
+        standby.setClockOffsetNs(TimeUnit.SECONDS.toNanos(clockOffsetS));
+        standby.tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(1000);
+        assertThat(standby.listMessages("35=5")).hasSize(1);
+        venue.fillOrder(3);
+        venue.broker.sendMessage("5", "58=Bye");
+        expectedSeqNum = getSeqNum(venue.waitForMessage("35=5")) + 1;
+        venue.runForMs(1000);
+
+        List<String> fills = recoverFills(BACKUP);
+
+        if (clockOffsetS == 0) {
+            assertThat(fills).isEmpty();
+        } else {
+            KnownIssue.expectFailure(
+                    "repeated fills",
+                    () -> assertThat(fills).as("repeated fills").isEmpty());
+        }
+    }
+
+    @Test
     void acceptsTheNextLogonAfterAnUndoneDrainHasCancelledAMove() {
         venue.pauseMatchers();
         venue.runForMs(2000);

@@ -68,6 +68,20 @@ class RefusedLogonScenarioTest {
     }
 
     @Test
+    void sendsNoHeartbeatForARefusalAfterTheLogoutOfTheLiveConnection() {
+        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 90);
+        String logout = venue.waitForMessage("35=5");
+
+        standby.tryLogOn(BACKUP, 1, "141=N");
+        venue.runForMs(100);
+
+        assertThat(venue.listAllMessages()).endsWith(logout);
+        assertThat(venue.broker.isClosed()).isFalse();
+        assertThat(standby.listMessages("35=5")).map(SessionVenue::getSeqNum).containsExactly(getSeqNum(logout) + 1);
+        assertThat(getSeqNum(venue.logOn(BACKUP))).isEqualTo(getSeqNum(logout) + 2);
+    }
+
+    @Test
     void numbersTheLogoutAboveTheLeaseIfTheOwnerDoesNotAnswer() {
         venue.primary.pause();
         standby.tryLogOn(BACKUP, 3, "789=0");

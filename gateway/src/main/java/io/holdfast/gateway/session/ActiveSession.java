@@ -329,8 +329,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
         if (logonResolver.isDeclineDue()) {
-            // A broker that still uses this connection sees no gap at the MsgSeqNum of the other gateway's Logout.
-            protocol.sendHeartbeat();
+            if (outbound.hasSentLogout() && !outbound.isLogoutOmitted()) {
+                outbound.skipSeqNum();
+            } else {
+                // A broker that still uses this connection sees no gap at the MsgSeqNum of the other gateway's Logout.
+                protocol.sendHeartbeat();
+            }
             logonResolver.recordDecline();
         }
         if (socket.isInputSuspended()) {

@@ -32,6 +32,11 @@ final class OutboundSequence {
     private int reconnectTimeoutS;
     private int outagePhase;
 
+    /** The last range of MsgSeqNums that {@link #skipSeqNum} has taken. Its end is exclusive. */
+    private long skipStartSeqNum;
+
+    private long skipEndSeqNum;
+
     /** The SendingTime of the broker's last message, until it is recorded. Otherwise at most 0. */
     private long inboundSendingTimeNs;
 
@@ -152,6 +157,16 @@ final class OutboundSequence {
         encoder.finishMessage(output.getMessages());
     }
 
+    /** Records the next MsgSeqNum as that of a session message, and writes nothing. Requires {@link #hasSentLogout}. */
+    void skipSeqNum() {
+        beginLocalRecord();
+        recordWriter.appendRecord();
+        if (skipEndSeqNum != nextSeqNum) {
+            skipStartSeqNum = nextSeqNum;
+        }
+        skipEndSeqNum = ++nextSeqNum;
+    }
+
     /** Right after the Logon reply, passes the messages that a reset has numbered behind it. Returns false if none are next. */
     boolean trySkipRenumberedMessages() {
         if (grant.renumberedCount() == 0 || nextSeqNum != grant.replySeqNum() + 1) {
@@ -221,8 +236,9 @@ final class OutboundSequence {
 
     void appendClosingRecord(int reconnectTimeoutS, long firstResentSeqNum, long endResentSeqNum) {
         beginRecord().closesSession(Flag.TRUE).reconnectTimeoutS(reconnectTimeoutS);
+        long queueEndSeqNum = skipEndSeqNum == nextSeqNum ? skipStartSeqNum : nextSeqNum;
         recordWriter.appendRecordWithSummary(
-                firstResentSeqNum, endResentSeqNum, nextSeqNum - output.countUnwrittenMessages());
+                firstResentSeqNum, endResentSeqNum, queueEndSeqNum - output.countUnwrittenMessages());
     }
 
     private SequenceRecordEncoder beginLocalRecord() {

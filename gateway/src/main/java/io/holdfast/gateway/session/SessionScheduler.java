@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.OutputQueue;
@@ -128,6 +129,15 @@ public final class SessionScheduler {
         mover.cancelMoves();
         if (move != null) {
             sessions.forEach(session -> mover.scheduleMove(session, move));
+        }
+    }
+
+    /** Closes every connection without waiting for its queued output. */
+    public void disconnectSessions() {
+        for (ActiveSession session : sessions) {
+            if (session.isConnected()) {
+                session.disconnect(DisconnectReason.LOGOUT_BY_VENUE, /* afterOutput= */ false);
+            }
         }
     }
 
