@@ -9,7 +9,6 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.engine.EngineCounters;
 import io.holdfast.matcher.MatcherOptions;
-import io.holdfast.protocol.Messages;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,13 +21,14 @@ class StorageSizeTest {
     /** The sizes of docs/storage.md, for 2 million resting orders and five days of reports. */
     @Test
     void ordinaryWeekNeedsNoQuotaOnRecommendedHost() {
+        long restingOrderCount = 2_000_000;
         long stateBytes = 1200 * MIB;
         StorageSize usage = StorageSize.estimateUsage(
-                new EngineCounters(0, 0, 0, 2_000_000, 0, stateBytes, 5 * 1250 * MIB),
+                new EngineCounters(0, 0, 0, restingOrderCount, 0, stateBytes, 5 * 1250 * MIB),
                 stateBytes,
                 stateBytes,
                 MatcherOptions.createForProduction(MatcherSettings.DEFAULT).logSizes(),
-                Messages.MAX_ATTRIBUTES_LENGTH);
+                restingOrderCount * StorageSize.ORDER_RESERVE_BYTES);
         StorageSize budget = new StorageSize(
                 new HostShare(1, 0, StorageSettings.DEFAULT).computeMemoryBudget(4096 * MIB), 20_000_000_000L);
 
