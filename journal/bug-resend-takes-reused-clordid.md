@@ -1,4 +1,4 @@
-# A resent request took a reused ClOrdID, and a cancel ended the wrong order
+# A resent request took a reused ClOrdID, and a cancel ended the wrong order (partly open)
 
 **Found by** a model that checked a record of brokers' messages, and one that followed that lead with random chains of replaces and cancels.
 
@@ -10,19 +10,15 @@ cancel of K. The second replace was a duplicate, and the cancel ended the first 
 **First attempt.** A resend left its ClOrdID free if the matchers had a later refusal of it. It was undone for two reasons. The gateway's cache still gave K
 to the first resend. And without a record of the refusal, the matchers cannot tell the reuse from a duplicate.
 
-**Fix.** One rule for each of those.
+**Fix.** If the matchers have a later refusal of K, for another order or for none, the resend is answered as a duplicate, which changes neither their state nor
+the cache. A resend in between keeps the order of its own refusal.
 
-| the matchers have | rule |
-| --- | --- |
-| A later refusal of K, for another order or for none | The resend is answered as a duplicate, which changes neither their state nor the cache. A resend in between keeps the order of its own refusal. |
-| No such refusal | The resend takes K. If a duplicate then names another order or none, K stays in use but leads to no order, and a new Reason tells the gateway. A cancel of K is refused. |
-
-The second rule also applies to a true duplicate of a resent replace. INTERFACE.md lets the ClOrdID of each refused replace lead to its order, which
-cannot hold for both, and a refused cancel does less harm than a wrong one.
+**Still open.** Without such a refusal, the first resend takes K and keeps it, also once the record of the reuse arrives. A second rule, which left K with
+neither order, [was undone](bug-duplicate-detaches-clordid.md). `followsTheLatestUseOnceItsRefusalIsReachableAgain` is expected to fail.
 
 **Tests.** `ResentReuseScenarioTest` and `ClOrdIdChainScenarioTest.appliesAResentCancelToTheLatestUseOfARefusedClOrdId`.
 
-**Cost.** A new Reason and a new state region, from cluster version 4.
+**Cost.** None.
 
 ## If every record of the refusal is unreachable
 

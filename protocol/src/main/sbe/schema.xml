@@ -111,7 +111,6 @@
       <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
       <validValue name="BUSINESS_REJECTED" sinceVersion="3" description="A replace that its gateway has answered. It gets no report, and its ClOrdID leads to its order but stays free for reuse">36</validValue>
       <validValue name="STORAGE_REJECTED" sinceVersion="4" description="Like BUSINESS_REJECTED, but the original gets an unstored answer, and its ClOrdID displaces the previous reusable one of its order">37</validValue>
-      <validValue name="AMBIGUOUS_CL_ORD_ID" sinceVersion="4" description="Like DUPLICATE_CL_ORD_ID, but the ClOrdID leads to no order from now on">38</validValue>
       <validValue name="VENUE_CLOSED" sinceVersion="3">40</validValue>
       <validValue name="OUTSIDE_PRICE_BAND" sinceVersion="3">41</validValue>
       <validValue name="UNFILLED_IN_PRICE_BAND" sinceVersion="3">42</validValue>

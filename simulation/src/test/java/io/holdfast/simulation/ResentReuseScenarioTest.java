@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +47,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         "D, true, false, 103=6",
         "D, false, true, 103=6"
     })
-    void cancelsNoOrderIfTheReuseMayBeADuplicate(
+    void refusesTheReuseAsADuplicateIfItsRefusalIsUnreachable(
             String msgType, boolean resendsReuse, boolean reconnects, String expectedCode) {
         cutOffPrimary();
         refuseReplace("K", "OTHER");
@@ -63,15 +64,77 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
             assertResponse(msgType, formatReuse(msgType), expectedCode);
         }
 
-        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE|102=1");
+        assertResponse("H", "11=K" + BUY, "150=I|37=3|39=0");
         assertResponse("D", "11=K" + TERMS, "150=8|103=6");
         if (reconnects) {
             logOn(true, false);
         }
         cluster.matchers.forEach(matcher -> matcher.node.pause());
-        assertNotices("37=NONE", "K");
+        assertNotices("37=3", "K");
         endOutage();
-        assertResponse("H", "11=OTHER" + BUY, "150=I|37=3|39=0");
+        assertResponse("H", "11=X" + BUY, "150=I|" + OPEN_STATE);
+        assertLastMessage("11=CANCEL-K", "150=4|37=3");
+    }
+
+    @Test
+    void followsTheLatestUseOnceItsRefusalIsReachableAgain() {
+        cutOffPrimary();
+        refuseReplace("K", "OTHER");
+        refuseReuse("G");
+        moveFromIsolatedPrimary();
+        resendReplaces(FIRST_USE, formatReuse("G"));
+        endOutage();
+        simulator.runFor(5 * SECOND_NS);
+
+        KnownIssue.expectFailure("41=OTHER", () -> assertResponse("F", "11=C|41=K" + BUY, "150=4|37=1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 150=8|103=6|39=0", "97=Y|, 150=I|37=3"})
+    void keepsTheOrderOfAResentReplaceAfterADuplicate(String possResendField, String expectedFields) {
+        startOutage();
+        refuseReplace("K", "OTHER");
+        moveToBackup(false);
+        resendReplaces(FIRST_USE);
+
+        broker.sendMessage("D", possResendField + "11=K" + TERMS);
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=K", expectedFields);
+        assertHeldCancelReaches("37=3");
+    }
+
+    @Test
+    void ignoresALateRefusalOfAClOrdIdThatAResendHasUsedUp() {
+        cutOffPrimary();
+        refuseReplace("K", "OTHER");
+        refuseReuse("G");
+        refuseReuse("D");
+        moveFromIsolatedPrimary();
+
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "4", "123=Y|36=" + (FIRST_USE_SEQ_NUM + 1));
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "G", formatReuse("G"));
+        broker.resendMessage(FIRST_USE_SEQ_NUM + 2, "D", formatReuse("D"));
+        fillGap(FIRST_USE_SEQ_NUM + 3);
+        endOutage();
+        simulator.runFor(5 * SECOND_NS);
+
+        assertHeldCancelReaches("37=1");
+    }
+
+    @Test
+    void keepsAClOrdIdWhoseReuseNamedTheSameOrderThroughAnotherReusedClOrdId() {
+        startOutage();
+        refuseReplace("K", "OTHER");
+        refuseReplace("L", "OTHER");
+        refuseReplace("K", "L");
+        refuseReplace("L", "X");
+        moveToBackup(false);
+
+        resendReplaces(FIRST_USE, "11=L|41=OTHER" + TERMS, "11=K|41=L" + TERMS, "11=L|41=X" + TERMS);
+
+        assertHeldCancelReaches("37=3");
+        KnownIssue.expectFailure("37=NONE", () -> assertLastMessage("11=K", "102=6|37=3"));
     }
 
     @ParameterizedTest
@@ -85,9 +148,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         refuseReplace("K", "OTHER");
         moveToBackup(false);
 
-        broker.resendMessage(FIRST_USE_SEQ_NUM, "G", FIRST_USE);
-        broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "G", FIRST_USE);
-        fillGap(FIRST_USE_SEQ_NUM + 2);
+        resendReplaces(FIRST_USE, FIRST_USE);
 
         assertHeldCancelReaches("37=3");
     }
@@ -145,6 +206,13 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         primary.powerOff();
         simulator.runFor(20 * SECOND_NS);
         logOn(true, false);
+    }
+
+    private void resendReplaces(String... replaces) {
+        for (int index = 0; index < replaces.length; index++) {
+            broker.resendMessage(FIRST_USE_SEQ_NUM + index, "G", replaces[index]);
+        }
+        fillGap(FIRST_USE_SEQ_NUM + replaces.length);
     }
 
     private void fillGap(int seqNum) {

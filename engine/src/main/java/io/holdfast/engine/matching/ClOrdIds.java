@@ -164,13 +164,17 @@ final class ClOrdIds {
         index.removeHandle(toReusableHash(hash), clOrdId);
     }
 
-    /** {@linkplain DisplacedClOrdIds Displaces} the ClOrdID that joined the chain of {@code order} last, unless a request has used it up. */
+    /** Returns the ClOrdID that joined the chain of {@code order} last, or the accepted one if there is no other. */
+    int getLatestClOrdId(int order) {
+        return chains.getNextClOrdId(orders.getClOrdId(order));
+    }
+
+    /** {@linkplain DisplacedClOrdIds Displaces} the latest ClOrdID of {@code order}, unless a request has used it up. */
     void displaceLatestIfReusable(int order) {
-        int accepted = orders.getClOrdId(order);
-        int clOrdId = chains.getNextClOrdId(accepted);
+        int clOrdId = getLatestClOrdId(order);
         int sessionId = texts.getSessionId(clOrdId);
         // The reclaimer frees a released one, so the ring must not keep its handle.
-        if (clOrdId == accepted
+        if (clOrdId == orders.getClOrdId(order)
                 || isReleased(clOrdId)
                 || findClOrdId(sessionId, loadText(clOrdId, storedText), computeHash(sessionId, storedText))
                         == clOrdId) {

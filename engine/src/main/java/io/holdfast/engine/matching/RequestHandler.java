@@ -66,16 +66,19 @@ class RequestHandler {
             return;
         }
         int order = request.type == RequestType.NEW_ORDER && state.isVersion4Active() ? 0 : findAmendedOrder(request);
+        boolean isUnstored = Messages.hasUnstoredAnswer(request.type, request.refusal);
         int previous = findRefusal(request);
         if (previous != 0) {
             int previousOrder = clOrdIds.getOrder(previous);
             boolean namesNoOrder = order == 0 && request.noticeOrderId == 0 && !state.isVersion4Active();
-            if (namesNoOrder || order == previousOrder || isSentAfter(request, previous)) {
+            // A displaced ClOrdID is stored again, because the ring will evict it.
+            boolean mayBeDisplaced = isUnstored && order != 0 && previous != clOrdIds.getLatestClOrdId(order);
+            if (namesNoOrder || (order == previousOrder && !mayBeDisplaced) || isSentAfter(request, previous)) {
                 return;
             }
             clOrdIds.removeFromIndex(previous);
         }
-        if (Messages.hasUnstoredAnswer(request.type, request.refusal)) {
+        if (isUnstored) {
             if (order == 0) {
                 return;
             }
@@ -105,11 +108,8 @@ class RequestHandler {
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, hash);
         if (request.isOvertaken && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
             applyVersion2OvertakenRequest(request, firstUse == 0);
-        } else if (isResendOfReusedClOrdId(request)) {
-            handleDuplicate(request, clOrdIds.getOrder(firstUse));
-        } else if (makesClOrdIdAmbiguous(request, firstUse)) {
-            handleAmbiguousClOrdId(request, firstUse);
-        } else if (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse)) {
+        } else if (isResendOfReusedClOrdId(request)
+                || (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse))) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
             handleNewOrder(request);
@@ -134,22 +134,6 @@ class RequestHandler {
                 && request.refusal != Reason.NONE
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)
                 && state.isVersion4Active();
-    }
-
-    private boolean makesClOrdIdAmbiguous(Request request, int firstUse) {
-        return firstUse != 0
-                && state.positions.isOfRefusedResend(firstUse)
-                && !request.isFromEarlierDay
-                && !isSentAfter(request, firstUse)
-                && clOrdIds.getOrder(firstUse) != findOrderIfAmendment(request);
-    }
-
-    /** Nothing tells a reuse from a duplicate here, so a later cancel could mean either order, and must reach neither. */
-    private void handleAmbiguousClOrdId(Request request, int firstUse) {
-        int order = request.isAmendment() ? findAmendedOrder(request) : clOrdIds.getOrder(firstUse);
-        refuseUpdate(request, order, Reason.AMBIGUOUS_CL_ORD_ID);
-        clOrdIds.removeReleased(firstUse);
-        storeClOrdId(request, request.clOrdIdHash, 0);
     }
 
     /** A repeat must not look like the refusal of its first use. */
@@ -325,9 +309,6 @@ class RequestHandler {
         }
         if (order != 0 ? state.isVersion3Active() : staysFree && state.isVersion4Active()) {
             state.positions.addClOrdId(request, clOrdId, order);
-        }
-        if (order != 0 && isRefusedResend(request)) {
-            state.positions.addRefusedResend(clOrdId);
         }
         return clOrdId;
     }

@@ -37,9 +37,6 @@ final class RequestPositions {
     /** By ClOrdID, from cluster version 4: by how much its MsgSeqNum exceeds MAX_SEQ_NUM. */
     private final LongTable excessSeqNums;
 
-    /** By ClOrdID, from cluster version 4: whether its request is the refused resend of a replace. */
-    private final LongTable refusedResends;
-
     private final ActiveVersion version;
     private final Orders orders;
 
@@ -47,7 +44,6 @@ final class RequestPositions {
         sessions = new LongTable(memory, "matching.positions.sessions", COLUMN_COUNT);
         positions = new LongTable(memory, "matching.positions.clOrdIds", 1);
         excessSeqNums = new LongTable(memory, "matching.positions.excessSeqNums", 1);
-        refusedResends = new LongTable(memory, "matching.positions.refusedResends", 1);
         version = new ActiveVersion(memory);
         this.orders = orders;
     }
@@ -78,21 +74,7 @@ final class RequestPositions {
         return (positions.getValue(clOrdId / HANDLES_PER_TEXT, 0) & POSSIBLE_DUPLICATE_BIT) != 0;
     }
 
-    /** Follows {@link #addClOrdId}. Without a position, no records of the session are missing that could hold a reject of the original. */
-    void addRefusedResend(int clOrdId) {
-        if (positions.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
-            refusedResends.setFlag(clOrdId / HANDLES_PER_TEXT, 0, true);
-        }
-    }
-
-    boolean isOfRefusedResend(int clOrdId) {
-        return refusedResends.getFlag(clOrdId / HANDLES_PER_TEXT, 0);
-    }
-
     void removeClOrdId(int clOrdId) {
-        if (isOfRefusedResend(clOrdId)) {
-            refusedResends.setFlag(clOrdId / HANDLES_PER_TEXT, 0, false);
-        }
         if (excessSeqNums.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
             excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);
         }

@@ -63,7 +63,6 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V4), """
                 matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow
                 matching.supersededBarriers.sessions matching.positions.excessSeqNums matching.clOrdIds.displaced
-                matching.positions.refusedResends
                 """);
     }
 

@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,21 @@ class DisplacedClOrdIdsTest {
             fixture.engine.closeDay();
             fixture.finishBackgroundWork();
         }
+    }
+
+    @Test
+    void keepsADisplacedClOrdIdThatIsRefusedAgainForTheSameOrder() {
+        MatchingFixture fixture = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V4);
+        fixture.submitRequests(createBuy(0, "a", 10, 10), createBuy(0, "b", 10, 10));
+        fixture.submitRequests(
+                createRefusedCancel("k", "a"), createRefusedCancel("l", "a"), createRefusedCancel("k", "a"));
+
+        for (int index = 0; index < 2 * RING_SIZE; index++) {
+            fixture.submitRequests(createRefusedCancel("r" + index, "b"));
+        }
+
+        assertThat(findOrderId(fixture, "k")).isPositive().isEqualTo(findOrderId(fixture, "a"));
+        assertThat(fixture.engine.getClOrdIdCount()).isEqualTo(4 + RING_SIZE);
     }
 
     private static TestRequest createRefusedCancel(String clOrdId, String origClOrdId) {

@@ -23,7 +23,7 @@ final class RejectCodes {
             case INSTRUMENT_HALTED, VENUE_CLOSED -> 2;
             case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT, FIRM_NOTIONAL_LIMIT -> 3;
             case UNKNOWN_ORDER, NO_MATCHING_ORDERS, ORDER_ID_MISMATCH -> 5;
-            case DUPLICATE_CL_ORD_ID, AMBIGUOUS_CL_ORD_ID -> 6;
+            case DUPLICATE_CL_ORD_ID -> 6;
             case EXPIRED, RESENT_UNSEEN -> 8;
             case UNSUPPORTED_SIDE,
                     SIDE_NOT_BUY_OR_SELL,
@@ -49,7 +49,7 @@ final class RejectCodes {
                     case FIX_4_2 -> CXL_REJ_BROKER_OPTION;
                     default -> OTHER;
                 };
-            case DUPLICATE_CL_ORD_ID, AMBIGUOUS_CL_ORD_ID -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : 6;
+            case DUPLICATE_CL_ORD_ID -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : 6;
             default -> version == FixVersion.FIX_4_2 ? CXL_REJ_BROKER_OPTION : OTHER;
         };
     }

@@ -85,7 +85,6 @@ final class ReportTexts {
             case UNSUPPORTED_SCOPE -> "Mass request type must be 1 (one symbol) or 7 (all orders)";
             case UNSUPPORTED_INSTRUCTION -> "Unsupported field or value";
             case DUPLICATE_CL_ORD_ID -> "Duplicate ClOrdID(11)";
-            case AMBIGUOUS_CL_ORD_ID -> "Duplicate ClOrdID(11), which no longer names any order";
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";
             case ORDER_REPLACED_LATER -> "A later replace of the order was accepted first";

@@ -324,9 +324,7 @@ public final class OrderTracker {
         long key = readKey(cache, reject);
         boolean isFirstUse = reject.reason() != Reason.DUPLICATE_CL_ORD_ID && reject.execType() != EXEC_TYPE_STATUS;
         boolean isLatestUse = isFirstUse && reject.inboundSeqNum() > 0;
-        if (reject.reason() == Reason.AMBIGUOUS_CL_ORD_ID) {
-            trackRefusalWithoutOrder(cache, key, reject, nowNs);
-        } else if (reject.kind() == ReportKind.CANCEL_REJECT
+        if (reject.kind() == ReportKind.CANCEL_REJECT
                 && reject.orderId() != 0
                 && isFirstUse
                 && takesClOrdId(cache, key, reject)) {
@@ -335,19 +333,15 @@ public final class OrderTracker {
                 && (isPending(cache, key)
                         || cache.getAliasType(key) == AliasType.REUSABLE
                         || !isOrderOpen(cache, key))) {
-            trackRefusalWithoutOrder(cache, key, reject, nowNs);
+            // A request without an order keeps its ClOrdID for the day.
+            readState(reject);
+            state.orderId = 0;
+            state.leavesQuantity = 0;
+            cache.putOrder(key, state, true, nowNs);
         } else if (isPending(cache, key)) {
             cache.removeKey(key, nowNs);
         }
         cache.removePendingReuse(key, nowNs);
-    }
-
-    /** The ClOrdID {@code key} stays in use for the day, but leads to no order. */
-    private void trackRefusalWithoutOrder(OrderCache cache, long key, ReportDecoder reject, long nowNs) {
-        readState(reject);
-        state.orderId = 0;
-        state.leavesQuantity = 0;
-        cache.putOrder(key, state, true, nowNs);
     }
 
     /** The ClOrdID {@code key} leads to the order of {@code reject}, whose next field is its last accepted ClOrdID. */
