@@ -200,6 +200,9 @@ public final class SnapshotInstaller {
 
     public void onRefusal(int member, long refusedTransferId) {
         if (isCurrent(member, refusedTransferId)) {
+            if (phase == Phase.AWAITING_OFFER) {
+                sourceRates.recordRefusal(member);
+            }
             cancelTransfer("the source no longer has the snapshot");
         }
     }
@@ -247,7 +250,7 @@ public final class SnapshotInstaller {
         if (phase == Phase.PREPARING || (current != null && !current.isWaitingForSource())) {
             lastProgressNs = nowNs;
         } else if (current != null) {
-            sourceRates.addWaitTime(nowNs - lastWorkNs);
+            sourceRates.addWaitTime(nowNs - lastWorkNs, nowNs - lastProgressNs);
         }
         lastWorkNs = nowNs;
         if (phase != Phase.IDLE && nowNs - lastProgressNs > SnapshotServer.IDLE_TIMEOUT_NS) {

@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Measures the source of a download, and finds a member from which a new download would take less than half of the remaining time.
- * Each replacement discards one expected rate and stores one of less than half of it, so their number is bounded.
+ * Each replacement halves one expected rate and stores one of less than half of it, so their number is bounded.
  */
 final class SourceRates {
     /** A rate is the number of bytes that arrive while a download waits this long for its source. */
@@ -16,6 +16,9 @@ final class SourceRates {
     private static final long MIN_TRIAL_BYTES = 16 << 20;
 
     private static final int MIN_SPEEDUP = 2;
+
+    /** One gap between chunks counts for at most this much of a trial, so that a stall is not measured as a low rate. */
+    private static final long MAX_MEASURED_IDLE_NS = TRIAL_NS / 4;
 
     private final long minTrialBytes;
     private final long[] expectedRates;
@@ -43,8 +46,15 @@ final class SourceRates {
         startTrial();
     }
 
-    void addWaitTime(long waitNs) {
-        trialWaitNs += waitNs;
+    /** Adds {@code waitNs} to the trial, unless {@code idleNs}, the time since the last progress, indicates a stall. */
+    void addWaitTime(long waitNs, long idleNs) {
+        if (idleNs <= MAX_MEASURED_IDLE_NS) {
+            trialWaitNs += waitNs;
+        }
+    }
+
+    void recordRefusal(int member) {
+        expectedRates[member] = 0;
     }
 
     void addReceivedBytes(long byteCount) {
@@ -71,8 +81,8 @@ final class SourceRates {
         }
         if (replacement != ReplicatedLog.NO_NODE) {
             expectedRates[source] = trialBytes;
-            // It may refuse the request, and must not cancel every later download then.
-            expectedRates[replacement] = 0;
+            // If its download fails, it can be selected again, but only a bounded number of times.
+            expectedRates[replacement] /= MIN_SPEEDUP;
         }
         startTrial();
         return replacement;

@@ -30,7 +30,9 @@ class SourceRatesTest {
     @Test
     void keepsSlowSourceUntilResetIfTheOthersRefuse() {
         assertThat(runFirstTrial(1, 1)).isEqualTo(2);
+        rates.recordRefusal(2);
         assertThat(runFirstTrial(1, 1)).isZero();
+        rates.recordRefusal(0);
         assertThat(runFirstTrial(1, 1)).isEqualTo(NO_NODE);
 
         rates.resetRates();
@@ -50,13 +52,36 @@ class SourceRatesTest {
         assertThat(runTrial(1, 4)).isEqualTo(NO_NODE);
     }
 
+    @Test
+    void keepsFastSourceAfterOneStall() {
+        long stepNs = SourceRates.TRIAL_NS / 8;
+        rates.startDownload(1000 * MIB);
+        rates.addWaitTime(stepNs, /* idleNs= */ 0);
+        rates.addReceivedBytes(4 * MIB);
+
+        for (int step = 1; step < 8; step++) {
+            rates.addWaitTime(stepNs, step * stepNs);
+        }
+
+        assertThat(rates.selectReplacement(1, /* leaderIndex= */ 0)).isEqualTo(NO_NODE);
+    }
+
+    @Test
+    void retriesReplacementsThatTimeOutABoundedNumberOfTimes() {
+        assertThat(runFirstTrial(1, 4)).isEqualTo(2);
+        assertThat(runFirstTrial(1, 4)).isZero();
+        assertThat(runFirstTrial(1, 4)).isEqualTo(2);
+        assertThat(runFirstTrial(1, 4)).isZero();
+        assertThat(runFirstTrial(1, 4)).isEqualTo(NO_NODE);
+    }
+
     private int runFirstTrial(int source, long receivedMib) {
         rates.startDownload(1000 * MIB);
         return runTrial(source, receivedMib);
     }
 
     private int runTrial(int source, long receivedMib) {
-        rates.addWaitTime(SourceRates.TRIAL_NS);
+        rates.addWaitTime(SourceRates.TRIAL_NS, /* idleNs= */ 0);
         rates.addReceivedBytes(receivedMib * MIB);
         return rates.selectReplacement(source, /* leaderIndex= */ 0);
     }
