@@ -6,7 +6,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
-import java.util.SplittableRandom;
+import org.agrona.collections.Hashing;
 
 /** Maps each session's report indexes, from 1, to store locators. Positions rise along a stream. */
 public final class ReportStreams {
@@ -43,12 +43,11 @@ public final class ReportStreams {
     public long estimateReportBytes(int sessionId) {
         long reportCount = countReports(sessionId);
         int sampleCount = Math.clamp(reportCount / REPORTS_PER_SAMPLE, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
-        // Equal intervals could always hit the same kind of report in a periodic flow.
-        SplittableRandom offsets = new SplittableRandom(sessionId);
         long sampleBytes = 0;
         for (int index = 0; index < sampleCount && reportCount > 0; index++) {
-            long reportIndex = getFirstReportIndex(sessionId)
-                    + (index * reportCount + (long) offsets.nextDouble((double) reportCount)) / sampleCount;
+            // Equal intervals could always hit the same kind of report in a periodic flow.
+            long offset = Math.floorMod(Hashing.hash(Hashing.compoundKey(sessionId, index)), reportCount);
+            long reportIndex = getFirstReportIndex(sessionId) + (index * reportCount + offset) / sampleCount;
             sampleBytes +=
                     isPurged(sessionId, reportIndex) ? 0 : Locator.getMessageLength(getLocator(sessionId, reportIndex));
         }
