@@ -13,3 +13,5 @@ If the refusal's time is capped at the cluster's, an earlier message of one engi
 the refused Logon and read after it. A fix needs the offset of each connection's clock in the records.
 
 **Test.** `CountedLogoutScenarioTest.repeatsNoFillAfterALogoutThatFollowsTheRefusalOfAStandby` is expected to fail with an offset of 30 s, and passes with none.
+
+The finder also saw 115,888 repeats of 43,927 reports in a random run with frequent refusals and correct clocks. Their cause was not isolated.

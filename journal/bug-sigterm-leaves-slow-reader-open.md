@@ -13,3 +13,6 @@ Reject nor wrote a closing record.
 **Test.** `CountedLogoutScenarioTest.closesTheSessionOfASlowReaderBeforeTheGatewayExits`.
 
 **Cost.** A slow reader has 0.5 s less to catch up, and gets the rest by a resend. A closing record that is not durable within those 0.5 s is still lost, as in a crash.
+
+**Still open.** A model that tested this fix found that, in an outage, a slow reader that keeps sending still gets no closing record. Its last requests need 1.1 s to settle, and
+have 0.5 s. No fix was built; an earlier disconnect without a leader is the one to try. `closesTheSessionOfASlowReaderThatSendsDuringAStopInAnOutage` is expected to fail.

@@ -15,3 +15,5 @@ replacements. Only a refused request sets it to 0.
 
 **Cost.** A source with gaps of over 0.5 s is replaced after four gaps, which is up to 8 s. While the source is slow, a member that always
 fails is tried once for each halving of its expected rate, and each attempt restarts the download.
+
+The finder's script held in one run on real processes: the download returned to the fast source 2 s after that had timed out.

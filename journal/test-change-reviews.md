@@ -219,5 +219,10 @@ Two models that did not write them read them. "The Logout sentence" is that of I
 | `SessionMoveTest` expects a Heartbeat with the Logout's number, and then 34=4 | As strict. The Logout sentence allows the shift. Only docs/fix-spec.md mentions the Heartbeat. |
 | The expected failure for a deferred 35=3 became a check for 35=j | Stricter, but for another answer. "Session messages are gap-filled" allows the missing 35=3. |
 | `resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm` needs 252 refusals instead of 2 to fail | Stricter. Another test asserts the old case. |
-| The first test of `StorageSizeTest` passed one order's reserve as the total | Weaker, by mistake. Not accepted. |
+| The first test of `StorageSizeTest` passed one order's reserve as the total | Weaker, by mistake. 259e8163 repairs it, which a third model accepted. |
 | The fixture of `AuditCommandTest`, and its doubt before cluster version 3 | As strict or stricter. |
+
+| later change | verdict of that third model |
+| --- | --- |
+| `SourceRatesTest` records the refusals that it implied (e17c0f13) | As strict. No test covers the installer's call of `recordRefusal`. |
+| `cancelsNoOrderIfTheReuseMayBeADuplicate` now requires that the cancel ends the first order (0e1daefb) | Another check, equally exact. "The ClOrdID of a refused cancel or replace still leads to its order" allows it while the reuse's only record is cut off. The case after that is an expected failure. |

@@ -496,6 +496,34 @@ class CountedLogoutScenarioTest {
         assertThat(venue.broker.listMessages("35=j")).singleElement().asString().contains("|379=BAD|");
     }
 
+    @Test
+    void closesTheSessionOfASlowReaderThatSendsDuringAStopInAnOutage() {
+        int orderCount = 6000;
+        venue.broker.setReadEnabled(false);
+        for (int index = 0; index < orderCount; index++) {
+            venue.broker.sendMessage("D", "11=O" + index + "|55=SYM0|54=1|38=1|40=2|44=4");
+        }
+        venue.runForMs(2000);
+        venue.pauseMatchers();
+        venue.broker.sendMessage("D", "11=UNANSWERED|55=SYM0|54=1|38=1|40=2|44=4");
+        venue.runForMs(100);
+
+        GatewayMember gateway = venue.cluster.gateways.getFirst();
+        venue.primary.execute(() -> gateway.requestShutdown(() -> venue.simulator.schedule(0, venue.primary::kill)));
+        for (int index = 0; index < 24; index++) {
+            venue.broker.sendMessage("D", "11=N" + index + "|55=SYM0|54=1|38=1|40=2|44=4");
+            venue.runForMs(100);
+        }
+        venue.runForMs(1100);
+        venue.broker.closeConnection();
+        venue.endFaults();
+
+        int replySeqNum = getSeqNum(venue.logOn(PRIMARY));
+        KnownIssue.expectFailure(
+                "the MsgSeqNum of the reply",
+                () -> assertThat(replySeqNum).as("the MsgSeqNum of the reply").isLessThan(orderCount + 100));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 30})
     void repeatsNoFillAfterALogoutThatFollowsTheRefusalOfAStandby(int clockOffsetS) {
