@@ -190,6 +190,44 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
                 .contains("|35=9|", "|102=1|");
     }
 
+    @Test
+    void resolvesAGapFilledChainOnceItsRefusalsAreReachableAgain() {
+        refuseChainAndRestartPrimary(/* resendsLastReplace= */ false);
+
+        assertHeldCancelReaches("37=1");
+    }
+
+    @Test
+    void resolvesAResentReplaceOnceItsPredecessorsRefusalIsReachableAgain() {
+        refuseChainAndRestartPrimary(/* resendsLastReplace= */ true);
+
+        startOutage();
+        assertNotices("41=K", "K");
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        KnownIssue.expectFailure("\"102=1\"", () -> assertLastMessage("11=CANCEL-K", "150=4|37=1"));
+    }
+
+    @Test
+    void describesTheCanceledOrderInTheNoticeIfTheResentFirstUseNamedNoOrder() {
+        cutOffPrimary();
+        refuseReplace("K", "UNKNOWN");
+        refuseReuse("G");
+        moveFromIsolatedPrimary();
+        resendReplaces("11=K|41=UNKNOWN" + TERMS);
+        endOutage();
+        simulator.runFor(5 * SECOND_NS);
+
+        startOutage();
+        assertNotices("41=K", "K");
+        KnownIssue.expectFailure("37=NONE", () -> assertLastMessage("11=CANCEL-K", OPEN_STATE));
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        assertLastMessage("11=CANCEL-K", "150=4|37=1");
+    }
+
     private static String formatReuse(String msgType) {
         return (msgType.equals("G") ? "11=K|41=X" : "11=K") + TERMS;
     }
@@ -199,6 +237,20 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         broker.sendMessage(msgType, formatReuse(msgType));
         simulator.runFor(2 * SECOND_NS);
         assertLastMessage("35=j", "380=4|45=" + seqNum);
+    }
+
+    private void refuseChainAndRestartPrimary(boolean resendsLastReplace) {
+        cutOffPrimary();
+        refuseReplace("L", "X");
+        refuseReplace("K", "L");
+        moveFromIsolatedPrimary();
+        broker.resendMessage(FIRST_USE_SEQ_NUM, "4", "123=Y|36=" + (FIRST_USE_SEQ_NUM + 1));
+        if (resendsLastReplace) {
+            broker.resendMessage(FIRST_USE_SEQ_NUM + 1, "G", "11=K|41=L" + TERMS);
+        }
+        fillGap(FIRST_USE_SEQ_NUM + (resendsLastReplace ? 2 : 1));
+        endOutage();
+        simulator.runFor(5 * SECOND_NS);
     }
 
     private void moveFromIsolatedPrimary() {
