@@ -35,7 +35,7 @@ record RequestGate(
     @Nullable
     Reason admitMessage(FixMessage message, boolean isStale) {
         SessionAdmission admission = entry.getAdmission();
-        if (!flow.isRequest(message) || isDropCopyStatusRequest(message)) {
+        if (!flow.isRequest(message)) {
             int length = rejects.encodeUnsupportedReject(message, clock.getEpochNs());
             boolean isStored = admission.tryReserveAnswer(clock.getNowNs());
             outbound.sendLocalMessage(rejects.getBuffer(), isStored ? length : 0);
@@ -95,12 +95,6 @@ record RequestGate(
                 && (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST || flow.isEmpty())
                 && entry.getAdmission().canCancelWithoutCredit()
                 && mayCancelOrder(message);
-    }
-
-    /** The matchers search only the session's own ClOrdIDs, so they would call an open order of the firm unknown. */
-    private boolean isDropCopyStatusRequest(FixMessage message) {
-        return message.getMsgType() == MsgTypes.ORDER_STATUS_REQUEST
-                && entry.getDefinition().dropCopy();
     }
 
     /** {@code refusal}, which may be NONE, applies only to a cancel that has no live order. */
