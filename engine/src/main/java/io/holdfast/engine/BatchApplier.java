@@ -5,7 +5,6 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.matching.Request;
-import io.holdfast.engine.matching.ShardedMatcher;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
@@ -26,8 +25,6 @@ import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
 final class BatchApplier {
@@ -37,7 +34,6 @@ final class BatchApplier {
 
     private final EngineState state;
     private final MatchingEngine matching;
-    private final @Nullable ShardedMatcher shards;
     private final StepBudget budget;
     private final EngineListener listener;
     private final Pipeline pipeline;
@@ -50,9 +46,6 @@ final class BatchApplier {
     private final SequenceRecordDecoder record = new SequenceRecordDecoder();
     private final JournalMarkDecoder mark = new JournalMarkDecoder();
 
-    /** The clients of the batches whose reports may still be in the shards. */
-    private final IntArrayList unreportedClientIds = new IntArrayList();
-
     // Progress in the unfinished batch.
     private int appliedLength;
     private int appliedCount;
@@ -62,7 +55,6 @@ final class BatchApplier {
     BatchApplier(EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener) {
         this.state = state;
         this.matching = state.matching;
-        this.shards = matching.getShards();
         this.budget = budget;
         this.listener = listener;
         this.pipeline = pipeline;
@@ -87,30 +79,9 @@ final class BatchApplier {
         appliedCount = 0;
         budget.chargeOperations(1);
         if (state.clients.getEpoch(clientId) > 0) {
-            if (shards == null) {
-                listener.onBatchApplied(clientId);
-            } else {
-                unreportedClientIds.addInt(clientId);
-            }
+            listener.onBatchApplied(clientId);
         }
         return true;
-    }
-
-    void startStep() {
-        if (shards != null) {
-            shards.setEnabled(pipeline.canUseShards());
-        }
-    }
-
-    /** Must precede any other access to the state than {@link #applyBatch}. */
-    void finishShardedRequests() {
-        if (shards != null) {
-            shards.mergeOutputs();
-            for (int index = 0; index < unreportedClientIds.size(); index++) {
-                listener.onBatchApplied(unreportedClientIds.getInt(index));
-            }
-            unreportedClientIds.clear();
-        }
     }
 
     private boolean applyRequests(int clientId, long timestampNs, DirectBuffer buffer, int start, int end) {
@@ -135,7 +106,6 @@ final class BatchApplier {
             int offset = position + LENGTH_PREFIX_SIZE;
             if (clientId == SessionListener.NO_CLIENT) {
                 pipeline.startRequest(offset);
-                finishShardedRequests();
                 applyForwardedCopy(timestampNs, buffer, offset, length);
             } else if (state.clients.admitRequest(clientId, firstRequestNumber + appliedCount)) {
                 applyRequest(clientId, timestampNs, buffer, offset, length);
@@ -154,7 +124,6 @@ final class BatchApplier {
         if (templateId == OrderRequestDecoder.TEMPLATE_ID) {
             applyOrder(clientId, timestampNs, matching.loadRequest(pipeline.getGroup(), groupIndex), offset);
         } else {
-            finishShardedRequests();
             applyOtherRequest(templateId, clientId, timestampNs, buffer, offset);
         }
     }
@@ -199,19 +168,8 @@ final class BatchApplier {
                         clientId, orderSessionId, request.getSessionEpoch(), request.getInboundSeqNum())
                 && admitOriginal(request, offset)) {
             state.venue.recordOrderRequest();
-            if (shards == null || !trySubmitToShard(shards, request, offset, timestampNs)) {
-                onOrderProgress(matching.applyLoadedRequest(timestampNs));
-            }
+            onOrderProgress(matching.applyLoadedRequest(timestampNs));
         }
-    }
-
-    private boolean trySubmitToShard(ShardedMatcher target, Request request, int offset, long timestampNs) {
-        if (state.sessions.isLoggedOn(orderSessionId)
-                && target.trySubmitRequest(request, pipeline.getBuffer().byteArray(), offset, timestampNs)) {
-            return true;
-        }
-        finishShardedRequests();
-        return false;
     }
 
     private boolean admitOriginal(Request request, int offset) {

@@ -48,27 +48,12 @@ final class EntryApplier {
 
     boolean applyEntry(long index, long timestampNs, DirectBuffer source, int sourceOffset, int length) {
         int offset = pipeline.startEntry(index, source, sourceOffset, length);
-
+        DirectBuffer buffer = pipeline.getBuffer();
         budget.startStep();
-        batches.startStep();
         if (!isEntryStarted) {
             commands.startEntry(timestampNs, length > 0);
             isEntryStarted = true;
         }
-        boolean isFinished = applyCommands(timestampNs, pipeline.getBuffer(), offset, length);
-        batches.finishShardedRequests();
-        if (!isFinished) {
-            return false;
-        }
-        appliedLength = 0;
-        isEntryStarted = false;
-        pipeline.finishEntry();
-        venue.setAppliedIndex(index);
-        checksums.finishEntry(index);
-        return true;
-    }
-
-    private boolean applyCommands(long timestampNs, DirectBuffer buffer, int offset, int length) {
         while (appliedLength < length) {
             if (budget.isExhausted()) {
                 return false;
@@ -80,9 +65,6 @@ final class EntryApplier {
             }
             int commandOffset = offset + appliedLength + LENGTH_PREFIX_SIZE;
             int templateId = MessageValidator.getValidTemplateId(buffer, commandOffset, commandLength);
-            if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
-                batches.finishShardedRequests();
-            }
             if (templateId == ActivateVersionDecoder.TEMPLATE_ID) {
                 activateVersion(timestampNs, buffer, commandOffset);
             } else if (templateId != RequestBatchDecoder.TEMPLATE_ID) {
@@ -94,6 +76,11 @@ final class EntryApplier {
             }
             appliedLength += LENGTH_PREFIX_SIZE + commandLength;
         }
+        appliedLength = 0;
+        isEntryStarted = false;
+        pipeline.finishEntry();
+        venue.setAppliedIndex(index);
+        checksums.finishEntry(index);
         return true;
     }
 

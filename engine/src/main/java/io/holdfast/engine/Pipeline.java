@@ -3,7 +3,6 @@ package io.holdfast.engine;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.matching.RequestGroup;
 import io.holdfast.engine.matching.RequestStages;
-import io.holdfast.engine.matching.ShardedMatcher;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.SharedCounter;
@@ -62,7 +61,7 @@ final class Pipeline {
         stages = List.of(decodeStage, requestStages.getIndexStage(), state.store.getChecksumStage());
         helpers = IntStream.range(0, workers.size())
                 .mapToObj(index -> new StageHelper(
-                        workers.get(index), listStages(index, config.threadCount() - 1), this::hasBacklog, config))
+                        workers.get(index), listStages(index, workers.size()), this::hasBacklog, config))
                 .toArray(StageHelper[]::new);
     }
 
@@ -125,11 +124,6 @@ final class Pipeline {
         return queuedBytes.getValue() >= minBacklogBytes;
     }
 
-    /** Tells whether the current entry is worth dividing among the shards. Only the match thread may copy pages. */
-    boolean canUseShards() {
-        return 2 * getFirstLength() >= minBacklogBytes && !state.memory.isBeingCaptured();
-    }
-
     /** Without a backlog, this finishes the stages behind matching, after the reports have left. */
     void doWork() {
         if (!hasBacklog()) {
@@ -150,12 +144,7 @@ final class Pipeline {
         stages.forEach(Stage::excludeHelpers);
     }
 
-    /** Each shard has a helper of its own, after the first {@code helperCount}. */
     private List<Stage> listStages(int helperIndex, int helperCount) {
-        ShardedMatcher shards = state.matching.getShards();
-        if (shards != null && helperIndex >= helperCount) {
-            return List.of(shards.getStages().get(helperIndex - helperCount));
-        }
         return IntStream.range(0, stages.size())
                 .filter(index -> index % helperCount == helperIndex)
                 .mapToObj(stages::get)
@@ -214,6 +203,7 @@ final class Pipeline {
         state.sessions.prefetchRows(sessionIds, next.getSize(), queue);
         listener.onReportsExpected(sessionIds, next.getSize());
         prefetchSessionRecords(next, 0);
+        state.store.prefetchEnd(next.getSize(), queue);
 
         state.matching.startGroup(next, queue);
         prefetchSessionRecords(next, 1);

@@ -85,8 +85,7 @@ final class StateLifecycle implements Agent {
         this.listener = listener;
         this.allocator = allocator;
         this.blockPool = new BlockPool(allocator, config.snapshot());
-        this.stageWorkers = IntStream.range(
-                        1, config.pipeline().threadCount() + config.pipeline().shardCount())
+        this.stageWorkers = IntStream.range(1, config.pipeline().threadCount())
                 .mapToObj(index -> workerFactory.apply("engine-stage-" + index))
                 .toList();
         this.writeWorker = workerFactory.apply("report-writer");

@@ -45,35 +45,6 @@ class PipelineTest {
         EngineConfig config = EngineConfig.forWarmUp()
                 .withPipeline(new PipelineConfig(
                         threadCount, groupSize, groupCount, 512 * groupCount, Integer.MAX_VALUE, maxIdlePolls));
-
-        assertSameResultsOnRealThreads(entries, config, directory);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-    void simulatedShardsChangeNoByte(int seed) {
-        List<byte[]> entries = seed == 1 ? new RandomLog(seed, 600).entries : new MultiSymbolLog(seed, 600).entries;
-        EngineConfig config = EngineConfig.forSimulation();
-        PipelineConfig pipeline = new PipelineConfig(1 + seed % 2, 4, 16, 1024, 1 << seed, 1, 1 + seed % 4);
-
-        assertThat(runOnSimulator(entries, config.withPipeline(pipeline), seed))
-                .isEqualTo(runOnSimulator(entries, config.withPipeline(NO_LOOKAHEAD), 0));
-    }
-
-    /** Only real threads run a shard while the match thread accepts or merges. Small groups make small batches. */
-    @ParameterizedTest
-    @CsvSource({"1, 1, 128", "2, 2, 2", "1, 3, 1", "2, 4, 16"})
-    void shardsOnRealThreadsChangeNoByte(int threadCount, int shardCount, int groupSize, @TempDir Path directory) {
-        PipelineConfig pipeline =
-                new PipelineConfig(threadCount, groupSize, 8, 2048, Integer.MAX_VALUE, 4000, shardCount);
-
-        assertSameResultsOnRealThreads(
-                new MultiSymbolLog(groupSize, 1500).entries,
-                EngineConfig.forWarmUp().withPipeline(pipeline),
-                directory);
-    }
-
-    private static void assertSameResultsOnRealThreads(List<byte[]> entries, EngineConfig config, Path directory) {
         try (EventLoop loop = new EventLoop(directory, EventLoop.Options.BLOCKING)) {
             Replay replay = new Replay(loop, config, entries, loop::stop);
             loop.run(replay);

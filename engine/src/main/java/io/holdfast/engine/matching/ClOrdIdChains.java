@@ -64,10 +64,7 @@ final class ClOrdIdChains extends RegionView {
 
     /** Inserts {@code clOrdId} after the last accepted ClOrdID of {@code order}. */
     void linkClOrdId(int clOrdId, int order) {
-        linkAfter(clOrdId, orders.getClOrdId(order));
-    }
-
-    void linkAfter(int clOrdId, int accepted) {
+        int accepted = orders.getClOrdId(order);
         if (accepted != 0 && accepted != clOrdId && isLinking()) {
             setNextClOrdId(clOrdId, getNextClOrdId(accepted));
             setNextClOrdId(accepted, clOrdId);
@@ -102,8 +99,8 @@ final class ClOrdIdChains extends RegionView {
         prefetchRange(toAddress(texts.getEndHandle()), 2 * count * Integer.BYTES, queue);
     }
 
-    void prefetchLink(int clOrdId, PrefetchQueue queue) {
-        prefetchLine(toAddress(clOrdId), queue);
+    void prefetchLink(int order, PrefetchQueue queue) {
+        prefetchLine(toAddress(orders.getClOrdId(order)), queue);
     }
 
     private void setNextClOrdId(int clOrdId, int next) {

@@ -114,18 +114,12 @@ final class ClOrdIds {
 
     /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
     int addClOrdId(int sessionId, Text text, int hash, int order) {
-        int clOrdId = addUnlinkedClOrdId(sessionId, text, hash, order);
-        if (order != 0) {
-            chains.linkClOrdId(clOrdId, order);
-        }
-        return clOrdId;
-    }
-
-    /** Like {@link #addClOrdId}, but the caller must add the ClOrdID to its order's chain. */
-    int addUnlinkedClOrdId(int sessionId, Text text, int hash, int order) {
         int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
         index.addHandle(hash, clOrdId);
         countBytes(sessionId, clOrdId, order != 0 && orders.getClOrdId(order) == 0 ? order : 0);
+        if (order != 0) {
+            chains.linkClOrdId(clOrdId, order);
+        }
         return clOrdId;
     }
 

@@ -4,7 +4,7 @@ import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 
 /** The venue-wide replicated counters. No ID is ever reset, so IDs are unique across days. */
-class Counters extends RegionView {
+final class Counters extends RegionView {
     private static final int LAST_ORDER_ID = 0;
     private static final int LAST_EXEC_ID = 8;
     private static final int LAST_TRADE_ID = 16;

@@ -10,7 +10,7 @@ import io.holdfast.protocol.sbe.FirmInfoEncoder;
  * the sum of price times open quantity over the orders that can rest. It has 128 bits, and is kept only while the firm has
  * a limit. Each session's flags repeat both settings, so the orders of other firms never read this table.
  */
-class Firms {
+final class Firms {
     private static final int RECORD_SIZE = 64;
     private static final int MAX_OPEN_NOTIONAL = 0;
     private static final int OPEN_NOTIONAL_LOW = 8;
@@ -113,15 +113,11 @@ class Firms {
 
     private void addQuantity(int sessionId, int order, int quantity) {
         if (orders.canRest(order)) {
-            addNotional(sessionId, orders.getPrice(order), quantity);
+            int firmId = policies.getFirmId(sessionId);
+            loadOpenNotional(firmId).addProduct(orders.getPrice(order), quantity);
+            records.putLong(firmId, OPEN_NOTIONAL_HIGH, sum.getHigh());
+            records.putLong(firmId, OPEN_NOTIONAL_LOW, sum.getLow());
         }
-    }
-
-    void addNotional(int sessionId, long price, int quantity) {
-        int firmId = policies.getFirmId(sessionId);
-        loadOpenNotional(firmId).addProduct(price, quantity);
-        records.putLong(firmId, OPEN_NOTIONAL_HIGH, sum.getHigh());
-        records.putLong(firmId, OPEN_NOTIONAL_LOW, sum.getLow());
     }
 
     private Int128 loadOpenNotional(int firmId) {

@@ -14,9 +14,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -47,7 +45,6 @@ public final class MatchingEngine {
     private final OpenOrderScanner scanner;
     private final RequestPrefetcher prefetcher;
     private final RequestStages stages;
-    private final @Nullable ShardedMatcher shards;
     private final Request groupRequest = new Request();
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
@@ -79,17 +76,6 @@ public final class MatchingEngine {
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
         prefetcher = new RequestPrefetcher(state, sink);
-        shards = pipeline.shardCount() == 0
-                ? null
-                : new ShardedMatcher(
-                        state,
-                        validator,
-                        handler,
-                        this::areSymbolsIndependent,
-                        Stream.generate(() ->
-                                        new SymbolShard(memory, state, sink, quota, statusPublisher, sweeps, pipeline))
-                                .limit(pipeline.shardCount())
-                                .toList());
     }
 
     /** Adds or updates a session. IDs are dense from 0. Only the fixed-size fields of {@code definition} are read. */
@@ -142,10 +128,6 @@ public final class MatchingEngine {
         return stages;
     }
 
-    public @Nullable ShardedMatcher getShards() {
-        return shards;
-    }
-
     /** Loads what {@code group} will need into the CPU cache, together with the lines in {@code queue}. */
     public void startGroup(RequestGroup group, PrefetchQueue queue) {
         requireFinishedRequest();
@@ -153,15 +135,8 @@ public final class MatchingEngine {
             state.clOrdIds.shareHashSeed(stages.getDecoder());
         }
         stages.clOrdIdIndex.startGroup(group);
-        if (shards != null && shards.isActive()) {
-            prefetcher.prefetchGroup(group, queue);
-            prefetcher.skipBooks(queue);
-        } else {
-            prefetcher.prefetchBookRoots(group.bookVisits, queue);
-            prefetcher.prefetchGroup(group, queue);
-            prefetcher.prefetchBooks(group.bookVisits, queue);
-            sink.prefetchStore(group.size, queue);
-        }
+        prefetcher.prefetchGroup(group, queue);
+        sink.prefetchStore(group.size, queue);
     }
 
     /** Returns an order of the started group, in an object that the next call reuses. */
@@ -469,11 +444,6 @@ public final class MatchingEngine {
             throw new IllegalStateException(
                     "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
         }
-    }
-
-    /** Without background work no open order is logically cancelled, and no stored ClOrdID is released. */
-    private boolean areSymbolsIndependent() {
-        return state.isVersion3Active() && !hasBackgroundWork() && quota.getMaxReportCount() == StorageQuota.UNLIMITED;
     }
 
     /** The open-order count includes logically cancelled orders, which must not cause a refusal. */

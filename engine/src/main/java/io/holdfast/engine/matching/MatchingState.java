@@ -69,43 +69,6 @@ final class MatchingState {
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
     }
 
-    /** Creates a {@link SymbolShard}'s view of {@code shared}. The shard only reads the other tables, except for its own orders. */
-    MatchingState(
-            MatchingState shared,
-            StateMemory cacheMemory,
-            PriceLevels levels,
-            Counters counters,
-            SessionOrders sessionOrders,
-            Firms firms,
-            RefusedClOrdIds refusedClOrdIds) {
-        this.levels = levels;
-        this.counters = counters;
-        this.sessionOrders = sessionOrders;
-        this.firms = firms;
-        this.refusedClOrdIds = refusedClOrdIds;
-
-        texts = shared.texts;
-        attributes = shared.attributes;
-        policies = shared.policies.getMirror(cacheMemory);
-        hours = shared.hours;
-        bands = shared.bands;
-        subscriptions = shared.subscriptions;
-        instruments = shared.instruments;
-        orders = shared.orders;
-        clOrdIds = shared.clOrdIds;
-        clOrdIdChains = shared.clOrdIdChains;
-        positions = shared.positions;
-        // A shard runs only while no barrier is unswept, so it can read empty tables.
-        barriers = new CancelBarriers(cacheMemory, policies, orders, counters);
-        heldCancelTargets = shared.heldCancelTargets;
-        lostOrderIds = shared.lostOrderIds;
-        selfTradeCancels = shared.selfTradeCancels;
-        sweepQueue = shared.sweepQueue;
-        depthIndex = shared.depthIndex;
-        version = shared.version;
-        books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, Integer.MAX_VALUE);
-    }
-
     boolean isVersion2Active() {
         return isActive(ClusterVersion.V2);
     }

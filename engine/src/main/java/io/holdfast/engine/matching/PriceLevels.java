@@ -3,7 +3,6 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
-import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -47,15 +46,9 @@ final class PriceLevels {
     private boolean isRemovalStopped;
 
     PriceLevels(StateMemory memory) {
-        this(
-                (name, recordSize) -> new RecordPool(memory, name, recordSize),
-                new Counters(memory)::getSkippedOrderIdCount);
-    }
-
-    PriceLevels(BiFunction<String, Integer, RecordPool> poolFactory, LongSupplier skippedOrderIdCount) {
-        levels = poolFactory.apply("matching.levels", LEVEL_SIZE);
-        nodes = poolFactory.apply("matching.levelNodes", NODE_SIZE);
-        this.skippedOrderIdCount = skippedOrderIdCount;
+        skippedOrderIdCount = new Counters(memory)::getSkippedOrderIdCount;
+        levels = new RecordPool(memory, "matching.levels", LEVEL_SIZE);
+        nodes = new RecordPool(memory, "matching.levelNodes", NODE_SIZE);
     }
 
     RecordPool getLevelRecords() {

@@ -7,7 +7,7 @@ import io.holdfast.engine.memory.StateMemory;
  * For each session, a ring of the ClOrdIDs of its latest refused amendments of open orders. Gateways load them
  * only until the {@link ClOrdIdChains} of cluster version 3 are complete.
  */
-class RefusedClOrdIds {
+final class RefusedClOrdIds {
     private static final int RECORD_SIZE = 1024;
     private static final int ADDED_COUNT = 0;
     private static final int FIRST_SLOT = 8;

@@ -6,7 +6,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** Deduplicates, validates, applies and answers one request. It leaves an order that may trade with the matcher. */
-class RequestHandler {
+final class RequestHandler {
     private final MatchingState state;
     private final Orders orders;
     private final ClOrdIds clOrdIds;
@@ -48,10 +48,6 @@ class RequestHandler {
                 // No FIX message has this type, so there is nothing to answer.
             }
         }
-    }
-
-    boolean canStoreTexts(Request request) {
-        return !request.isTruncated && !clOrdIds.isFull() && !state.texts.isFull();
     }
 
     /** Makes the ClOrdID of an amendment without a stored answer lead to its order, and a new order's to none. The latest decides. */
@@ -100,7 +96,7 @@ class RequestHandler {
             handleRefusedReplace(request);
             return;
         }
-        if (!canStoreTexts(request)) {
+        if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
             handleUnstorableUpdate(request);
             return;
         }
@@ -112,11 +108,11 @@ class RequestHandler {
                 || (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse))) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {
-            handleNewOrder(request);
+            handleNewOrder(request, hash);
         } else if (request.type == RequestType.MASS_CANCEL) {
             handleMassCancel(request, hash);
         } else {
-            amendOrder(request, findAmendedOrder(request));
+            handleAmendment(request, hash);
         }
     }
 
@@ -206,53 +202,34 @@ class RequestHandler {
         }
     }
 
-    private void handleNewOrder(Request request) {
+    private void handleNewOrder(Request request, int hash) {
         if (request.isFromEarlierDay) {
             refuseUpdate(request, 0, Reason.EXPIRED);
             return;
         }
-
         Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
+        long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
+        int order = orders.createOrder(request, orderId, instrument == null ? 0 : instrument.index());
+        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
         if (reason != Reason.NONE || instrument == null) {
-            int order = createOrder(request, 0, instrument == null ? 0 : instrument.index());
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
             if (state.isVersion4Active()) {
                 state.sessionOrders.addFinishedOrder(request.sessionId, order);
             }
             refuseUpdate(request, 0, reason);
         } else {
-            startOrder(request, acceptOrder(request, instrument), instrument);
+            if (state.isVersion3Active()) {
+                state.heldCancelTargets.onOrderAccepted(order, orderId);
+            }
+            state.firms.addOrder(request.sessionId, order);
+            reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
+            matcher.setTaker(request.sessionId, order, instrument);
         }
     }
 
-    /** Gives a valid new order its OrderID, and returns its handle. {@link #startOrder} must follow. */
-    int acceptOrder(Request request, Instrument instrument) {
-        long orderId = state.counters.allocateOrderId();
-        int order = createOrder(request, orderId, instrument.index());
-        if (state.isVersion3Active()) {
-            state.heldCancelTargets.onOrderAccepted(order, orderId);
-        }
-        state.firms.addOrder(request.sessionId, order);
-        return order;
-    }
-
-    void startOrder(Request request, int order, Instrument instrument) {
-        reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
-        matcher.setTaker(request.sessionId, order, instrument);
-    }
-
-    private int createOrder(Request request, long orderId, int instrumentIndex) {
-        int order = orders.createOrder(request, orderId, instrumentIndex);
-        // An order's first ClOrdID is a chain by itself.
-        orders.setClOrdId(
-                order, clOrdIds.addUnlinkedClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
-        return order;
-    }
-
-    /** Applies or refuses a cancel or a replace of {@code order}, which may be 0. */
-    void amendOrder(Request request, int order) {
-        int hash = request.clOrdIdHash;
+    private void handleAmendment(Request request, int hash) {
+        int order = findAmendedOrder(request);
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE && state.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);
@@ -283,7 +260,7 @@ class RequestHandler {
         }
     }
 
-    int storeClOrdId(Request request, int hash, int order) {
+    private int storeClOrdId(Request request, int hash, int order) {
         return storeClOrdId(request, hash, order, /* staysFree= */ false);
     }
 

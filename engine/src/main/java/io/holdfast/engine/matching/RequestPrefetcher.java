@@ -77,12 +77,6 @@ final class RequestPrefetcher {
         this.sink = sink;
     }
 
-    /** Queues the lines from which {@link #prefetchBooks} starts. */
-    void prefetchBookRoots(BookVisits visits, PrefetchQueue queue) {
-        nodeRecords.prefetchRecords(visits.books, 2 * visits.count, queue);
-    }
-
-    /** Covers the sessions, the ClOrdIDs and the named orders. {@link #prefetchBooks} or {@link #skipBooks} must follow. */
     void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
         checksum += group.readLines() + state.instruments.readInstruments(group);
         prefetchFirstRecords(group, queue);
@@ -90,21 +84,7 @@ final class RequestPrefetcher {
 
         startTargetChains(group, queue);
         sink.prefetchStreamEnds(group.getSessionIds(), group.size, queue);
-    }
-
-    /** Takes the place of {@link #prefetchGroup} for one request. */
-    void addOrder(int order, boolean isRemoved, PrefetchQueue queue) {
-        orders.prefetchRecord(order, queue);
-        targetOrders.addChain(isRemoved ? order : 0, 0);
-    }
-
-    void skipBooks(PrefetchQueue queue) {
-        queue.readLines();
-        targetOrders.takeCount();
-    }
-
-    void prefetchBooks(BookVisits visits, PrefetchQueue queue) {
-        startBookChains(visits, queue);
+        startBookChains(group.bookVisits, queue);
         queue.readLines();
 
         prefetchTargetRemovals(queue);
@@ -125,7 +105,7 @@ final class RequestPrefetcher {
         state.policies.prefetchRecords(group.getSessionIds(), group.size, queue);
         sink.prefetchStreams(group.getSessionIds(), group.size, queue);
         state.positions.prefetchSessions(group.getSessionIds(), group.size, queue);
-
+        nodeRecords.prefetchRecords(group.bookVisits.books, 2 * group.bookVisits.count, queue);
         state.clOrdIds.prefetchSessions(group.getSessionIds(), group.size, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         orders.prefetchNewOrders(group.size / 2 + 1, queue);
@@ -134,7 +114,9 @@ final class RequestPrefetcher {
     private void startTargetChains(RequestGroup group, PrefetchQueue queue) {
         ClOrdIds clOrdIds = state.clOrdIds;
         for (int index = 0, count = group.targetCount; index < count; index++) {
-            addOrder(clOrdIds.getOrder(group.targetClOrdIds[index]), /* isRemoved= */ true, queue);
+            int order = clOrdIds.getOrder(group.targetClOrdIds[index]);
+            orders.prefetchRecord(order, queue);
+            targetOrders.addChain(order, 0);
         }
     }
 
@@ -221,7 +203,7 @@ final class RequestPrefetcher {
             return;
         }
         orders.prefetchReferences(order, queue);
-        state.clOrdIdChains.prefetchLink(orders.getClOrdId(order), queue);
+        state.clOrdIdChains.prefetchLink(order, queue);
 
         int previous = orders.getLink(order, Orders.PREVIOUS_IN_LEVEL);
         int next = orders.getLink(order, Orders.NEXT_IN_LEVEL);

@@ -15,7 +15,7 @@ import io.holdfast.engine.memory.StateMemory;
  * points at it still reaches every later order that was resting then, until {@link MemoryReclaimer} frees orders.
  * Its backward link serves a second list: the orders that have finished on the current day, latest first.
  */
-class SessionOrders extends RecordTable {
+final class SessionOrders extends RecordTable {
 
     /** The backward link of a first order. It is not 0, which marks an order that never rested. */
     private static final int NO_PREVIOUS_ORDER = -1;

@@ -15,8 +15,6 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** What each session may do. Session IDs are dense, from 0. A limit of 0 or less means none. */
 final class SessionPolicies extends RecordTable {
@@ -29,7 +27,6 @@ final class SessionPolicies extends RecordTable {
     private static final int HAS_FIRM_LIMIT = 32;
 
     private int sessionCount;
-    private @Nullable SessionPolicies mirror;
 
     SessionPolicies(StateMemory memory) {
         super(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
@@ -53,23 +50,12 @@ final class SessionPolicies extends RecordTable {
         putInt(sessionId, MAX_OPEN_ORDERS, definition.maxOpenOrders());
         putLong(sessionId, MAX_ORDER_QUANTITY, definition.maxOrderQuantity());
         putLong(sessionId, MAX_ORDER_NOTIONAL, definition.maxOrderNotional());
-        updateMirror(sessionId);
     }
 
     /** Stores a copy of what {@link Firms} holds. */
     void setFirmFlags(int sessionId, boolean isBlocked, boolean hasLimit) {
         int otherFlags = getInt(sessionId, FLAGS) & ~(FIRM_BLOCKED | HAS_FIRM_LIMIT);
         putInt(sessionId, FLAGS, otherFlags | (isBlocked ? FIRM_BLOCKED : 0) | (hasLimit ? HAS_FIRM_LIMIT : 0));
-        updateMirror(sessionId);
-    }
-
-    /** Returns an up-to-date copy for other threads to read. Its cache lines lack the order lists, which every request writes. */
-    SessionPolicies getMirror(StateMemory cacheMemory) {
-        if (mirror == null) {
-            mirror = new SessionPolicies(cacheMemory);
-            IntStream.range(0, sessionCount).forEach(this::updateMirror);
-        }
-        return mirror;
     }
 
     void forEachSession(int firmId, IntConsumer action) {
@@ -151,11 +137,5 @@ final class SessionPolicies extends RecordTable {
 
     private boolean hasFlag(int sessionId, int flag) {
         return (getInt(sessionId, FLAGS) & flag) != 0;
-    }
-
-    private void updateMirror(int sessionId) {
-        for (int offset = 0; mirror != null && offset < SessionRecord.FIRST_ORDER; offset += Long.BYTES) {
-            mirror.putLong(sessionId, offset, getLong(sessionId, offset));
-        }
     }
 }

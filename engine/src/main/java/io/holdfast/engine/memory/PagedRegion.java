@@ -185,8 +185,7 @@ public final class PagedRegion {
         }
     }
 
-    /** The threads of symbol shards may write to one region, if it has a reservation. */
-    private synchronized void allocateChunks(long address, int length) {
+    private void allocateChunks(long address, int length) {
         ensureCapacity(address, length);
         allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
         allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;

@@ -17,7 +17,6 @@ public final class StateMemory {
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
     private final List<LongSupplier> freeByteSources = new ArrayList<>();
     private @Nullable StateMemory cacheMemory;
-    private @Nullable MemoryCapture lastCapture;
 
     public StateMemory(ChunkAllocator allocator) {
         this.allocator = allocator;
@@ -69,13 +68,7 @@ public final class StateMemory {
 
     /** Captures only {@code regionNames}, whose indexes in that list the sink receives. */
     public MemoryCapture startCapture(List<String> regionNames, PageSink sink) {
-        lastCapture =
-                new MemoryCapture(regionNames.stream().map(this::getRegion).toList(), sink);
-        return lastCapture;
-    }
-
-    public boolean isBeingCaptured() {
-        return lastCapture != null && !lastCapture.isComplete();
+        return new MemoryCapture(regionNames.stream().map(this::getRegion).toList(), sink);
     }
 
     /** Frees every region. The regions must not be used afterwards. */

@@ -9,23 +9,16 @@ package io.holdfast.engine.pipeline;
  * @param minBacklogBytes the queued entries from which the helpers are woken
  * @param maxStepsPerTask after this many steps a helper waits to be woken again
  * @param maxIdlePolls how often a helper polls for work before it sleeps
- * @param shardCount the further threads among which the symbols of a large entry are divided, or 0
  */
 public record PipelineConfig(
-        int threadCount,
-        int groupSize,
-        int groupCount,
-        int minBacklogBytes,
-        int maxStepsPerTask,
-        int maxIdlePolls,
-        int shardCount) {
+        int threadCount, int groupSize, int groupCount, int minBacklogBytes, int maxStepsPerTask, int maxIdlePolls) {
     public static final int MAX_THREAD_COUNT = 4;
 
     /** One helper keeps up with all stages. More gain nothing until matching is twice as fast; see journal/engine-pipeline.md. */
     public static final int MAX_USEFUL_THREAD_COUNT = 2;
 
     public static final PipelineConfig SINGLE_THREAD =
-            new PipelineConfig(1, 64, 8, 32 * 1024, Integer.MAX_VALUE, 4_000);
+            new PipelineConfig(1, 128, 4, 32 * 1024, Integer.MAX_VALUE, 4_000);
 
     /** A simulated task is atomic, so it is short, and the seed decides where it falls among the match thread's steps. */
     public static final PipelineConfig SIMULATION = new PipelineConfig(MAX_THREAD_COUNT, 3, 8, 256, 5, 1);
@@ -36,29 +29,7 @@ public record PipelineConfig(
         }
     }
 
-    public PipelineConfig(
-            int threadCount,
-            int groupSize,
-            int groupCount,
-            int minBacklogBytes,
-            int maxStepsPerTask,
-            int maxIdlePolls) {
-        this(threadCount, groupSize, groupCount, minBacklogBytes, maxStepsPerTask, maxIdlePolls, 0);
-    }
-
     public PipelineConfig withThreadCount(int count) {
-        return new PipelineConfig(
-                count, groupSize, groupCount, minBacklogBytes, maxStepsPerTask, maxIdlePolls, shardCount);
-    }
-
-    /**
-     * Symbol shards are off by default. Each takes a core, and together they gain little, because the match thread keeps more
-     * than half of the work. Try them only with spare cores that share a cache; see journal/symbol-shards.md.
-     */
-    public PipelineConfig withShardCount(int count) {
-        // The match thread then takes a whole entry's groups at once, before it merges their results.
-        int ringSize = count == 0 ? groupCount : 2 * groupCount;
-        return new PipelineConfig(
-                threadCount, groupSize, ringSize, minBacklogBytes, maxStepsPerTask, maxIdlePolls, count);
+        return new PipelineConfig(count, groupSize, groupCount, minBacklogBytes, maxStepsPerTask, maxIdlePolls);
     }
 }

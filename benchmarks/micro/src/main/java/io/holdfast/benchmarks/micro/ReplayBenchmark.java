@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Applies the entries of {@link FlowRecorder} as fast as a production engine takes them, on real threads and with the
- * report store on disk. The arguments are the flow's directory, the engine's thread count and its count of symbol shards.
+ * report store on disk. The arguments are the flow's directory and the engine's thread count.
  */
 public final class ReplayBenchmark implements Agent {
     /** The event loop polls its workers after about this many bytes of entries. */
@@ -46,15 +46,12 @@ public final class ReplayBenchmark implements Agent {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         int threadCount = Integer.parseInt(arguments[1]);
-        int shardCount = Integer.parseInt(arguments[2]);
-        EngineConfig config = EngineConfig.forProduction().withThreadCount(threadCount);
         Path dataDirectory = Files.createTempDirectory(directory, "data");
         try (EventLoop loop = new EventLoop(dataDirectory, EventLoop.Options.createDefault())) {
-            ReplayBenchmark benchmark = new ReplayBenchmark(
-                    loop, config.withPipeline(config.pipeline().withShardCount(shardCount)), directory);
+            ReplayBenchmark benchmark =
+                    new ReplayBenchmark(loop, EngineConfig.forProduction().withThreadCount(threadCount), directory);
             loop.run(benchmark);
-            benchmark.printResult(
-                    threadCount, shardCount, Long.parseLong(Files.readString(directory.resolve("checksum"))));
+            benchmark.printResult(threadCount, Long.parseLong(Files.readString(directory.resolve("checksum"))));
         } finally {
             IoUtil.delete(dataDirectory.toFile(), false);
         }
@@ -102,7 +99,7 @@ public final class ReplayBenchmark implements Agent {
         }
     }
 
-    private void printResult(int threadCount, int shardCount, long expectedChecksum) {
+    private void printResult(int threadCount, long expectedChecksum) {
         long checksum = engine.getChecksum();
         long elapsedNs = System.nanoTime() - startNs;
         if (checksum != expectedChecksum) {
@@ -110,9 +107,8 @@ public final class ReplayBenchmark implements Agent {
         }
         long requestCount = engine.getVenue().getCounters().orderRequestCount() - startRequestCount;
         System.out.printf(
-                "holdfast threads=%d shards=%d million_per_second=%.3f cpu_ns_per_request=%d match_thread_ns=%d resting_orders=%d checksum=%x%n",
+                "holdfast threads=%d million_per_second=%.3f cpu_ns_per_request=%d match_thread_ns=%d resting_orders=%d checksum=%x%n",
                 threadCount,
-                shardCount,
                 requestCount * 1e3 / elapsedNs,
                 (getProcessCpuNs() - startCpuNs) / requestCount,
                 (getThreadCpuNs() - startMatchCpuNs) / requestCount,

@@ -20,7 +20,7 @@ public class RecordPool extends RecordTable {
     }
 
     /** Returns the positive handle of a zeroed record. */
-    public int allocateRecord() {
+    public final int allocateRecord() {
         int record = getInt(HEADER, FIRST_FREE);
         if (record == 0) {
             return addInt(HEADER, HIGHEST_RECORD, 1);
@@ -31,7 +31,7 @@ public class RecordPool extends RecordTable {
         return record;
     }
 
-    public void freeRecord(int record) {
+    public final void freeRecord(int record) {
         clearRecord(record);
         putInt(record, NEXT_FREE, getInt(HEADER, FIRST_FREE));
         putInt(HEADER, FIRST_FREE, record);
