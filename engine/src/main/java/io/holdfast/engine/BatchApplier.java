@@ -4,7 +4,7 @@ import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.matching.MatchingEngine;
-import io.holdfast.engine.matching.Request;
+import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;

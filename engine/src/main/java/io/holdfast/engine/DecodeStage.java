@@ -3,8 +3,8 @@ package io.holdfast.engine;
 import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
-import io.holdfast.engine.matching.RequestDecoder;
-import io.holdfast.engine.matching.RequestGroup;
+import io.holdfast.engine.matching.stage.RequestDecoder;
+import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.pipeline.Stage;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;

@@ -1,8 +1,8 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.matching.MatchingEngine;
-import io.holdfast.engine.matching.RequestGroup;
-import io.holdfast.engine.matching.RequestStages;
+import io.holdfast.engine.matching.stage.RequestGroup;
+import io.holdfast.engine.matching.stage.RequestStages;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.pipeline.SharedCounter;

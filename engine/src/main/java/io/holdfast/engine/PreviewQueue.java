@@ -1,6 +1,6 @@
 package io.holdfast.engine;
 
-import io.holdfast.engine.matching.RequestDecoder;
+import io.holdfast.engine.matching.stage.RequestDecoder;
 import io.holdfast.engine.pipeline.SharedCounter;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,6 +1,6 @@
 package io.holdfast.engine;
 
-import io.holdfast.engine.matching.ReportSink;
+import io.holdfast.engine.matching.report.ReportSink;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;

@@ -2,7 +2,7 @@ package io.holdfast.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.engine.matching.RequestDecoder;
+import io.holdfast.engine.matching.stage.RequestDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -138,8 +138,8 @@ class PlantedBugTest {
                         "reportAnswer",
                         MethodTypeDesc.of(
                                 ConstantDescs.CD_void,
-                                ClassDesc.of(MATCHING_PACKAGE, "ReportWriter"),
-                                ClassDesc.of(MATCHING_PACKAGE, "Request"),
+                                ClassDesc.of(MATCHING_PACKAGE + ".report", "ReportWriter"),
+                                ClassDesc.of(MATCHING_PACKAGE + ".order", "Request"),
                                 ConstantDescs.CD_int,
                                 ConstantDescs.CD_byte,
                                 ClassDesc.of("io.holdfast.protocol.sbe.Reason"))));
@@ -171,7 +171,7 @@ class PlantedBugTest {
                 new MutatingClassLoader.Mutation(
                         MATCHING_PACKAGE + ".VenueControls", "StatusPublisher.onVenueOpenedOrClosed", CodeBuilder::pop),
                 new MutatingClassLoader.Mutation(
-                        MATCHING_PACKAGE + ".ReportWriter",
+                        MATCHING_PACKAGE + ".report.ReportWriter",
                         "AttributeMerger.mergeAttributes",
                         code -> code.pop().swap().pop()));
 

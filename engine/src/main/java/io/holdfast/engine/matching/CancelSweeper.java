@@ -5,7 +5,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.Reason;
 
 /**
- * Closes a session's logically cancelled orders: first its {@link SelfTradeCancels}, then those that {@link
+ * Closes a session's logically cancelled orders: first its {@code SelfTradeCancels}, then those that {@code
  * CancelBarriers} cover, in passes over its resting orders. All barriers that arrive during one pass share the next.
  */
 final class CancelSweeper {
@@ -79,7 +79,7 @@ final class CancelSweeper {
         } else {
             passes.putLong(sessionId, PASS_BARRIER, 0);
             state.barriers.markSwept(sessionId, barrier);
-            if (state.isVersion2Active() && barrier >= state.counters.getEndOfDayBarrier()) {
+            if (state.rules.isVersion2Active() && barrier >= state.counters.getEndOfDayBarrier()) {
                 passes.putInt(sessionId, SWEPT_DAY, state.counters.getDay());
             }
         }

@@ -1,5 +1,9 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.LevelRuns;
+import io.holdfast.engine.matching.book.PriceLevels;
+import io.holdfast.engine.matching.bulk.CancelBarriers;
+import io.holdfast.engine.matching.bulk.SelfTradeCancels;
 import java.util.function.IntPredicate;
 
 /**

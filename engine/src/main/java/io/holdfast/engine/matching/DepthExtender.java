@@ -1,10 +1,13 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.BookDepth;
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.order.Orders;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds further levels of a book to the {@link DepthIndex}, one order per step. It stops only between two levels,
+ * Adds further levels of a book to the {@code DepthIndex}, one order per step. It stops only between two levels,
  * because a level is covered completely or not at all, and relies on no replicated state changing until then.
  */
 final class DepthExtender {

@@ -1,5 +1,11 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.BookDepth;
+import io.holdfast.engine.matching.book.DepthIndex;
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.book.QuantityTries;
+import io.holdfast.engine.matching.bulk.SweepQueue;
+import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import org.agrona.collections.IntArrayList;

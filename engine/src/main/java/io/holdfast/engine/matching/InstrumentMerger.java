@@ -1,5 +1,8 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.sbe.Reason;
 import java.util.HashMap;
@@ -7,7 +10,7 @@ import java.util.Map;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Moves the orders and subscriptions of each instrument that a {@link SymbolLoss} has duplicated to the latest one with its
+ * Moves the orders and subscriptions of each instrument that a {@code SymbolLoss} has duplicated to the latest one with its
  * symbol. It runs once, at the activation of cluster version 4.
  */
 final class InstrumentMerger {

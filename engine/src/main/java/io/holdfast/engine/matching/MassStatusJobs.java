@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;

@@ -4,6 +4,10 @@ import static io.holdfast.engine.matching.MassStatusJobs.CURSOR;
 import static io.holdfast.engine.matching.MassStatusJobs.LISTED_SESSION;
 import static io.holdfast.engine.matching.MassStatusJobs.SELECTED_ORDER;
 
+import io.holdfast.engine.matching.bulk.WorkCredits;
+import io.holdfast.engine.matching.controls.SessionPolicies;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.Reason;
@@ -60,7 +64,7 @@ final class MassStatusSweeper {
 
     /** Each queued request of the session gets one more report, which ends its answer. */
     void abortJobs(int sessionId) {
-        if (hasWork(sessionId) && state.isVersion2Active()) {
+        if (hasWork(sessionId) && state.rules.isVersion2Active()) {
             jobs.markJobsAborted(sessionId);
         }
     }
@@ -83,7 +87,7 @@ final class MassStatusSweeper {
     /** Visits one order, or ends the first job. Requires {@link #hasWork}. */
     void sweepNextOrder(int sessionId) {
         int job = jobs.getFirstJob(sessionId);
-        if (!state.isVersion2Active()) {
+        if (!state.rules.isVersion2Active()) {
             advanceJob(sessionId, job, sessionId);
         } else if (!policies.isEnabled(sessionId) || jobs.isFirstJobAborted(sessionId)) {
             finishWithoutOrder(sessionId, Reason.MASS_STATUS_ABORTED);
@@ -131,7 +135,7 @@ final class MassStatusSweeper {
 
     /** A drop copy has no orders of its own, and gets those of every session of its firm. */
     private void finishList(int sessionId, int job, int listedSessionId) {
-        int nextSessionId = state.isVersion2Active() && policies.isDropCopy(sessionId)
+        int nextSessionId = state.rules.isVersion2Active() && policies.isDropCopy(sessionId)
                 ? (listedSessionId + 1) % policies.getSessionCount()
                 : sessionId;
         if (nextSessionId != sessionId) {
@@ -157,7 +161,9 @@ final class MassStatusSweeper {
 
     private void reportEmptyAnswer(Request request, Reason reason) {
         if (request.type == RequestType.SECURITY_LIST) {
-            if (reason == Reason.THROTTLED && request.side == MarketStatus.SUBSCRIBE && state.isVersion4Active()) {
+            if (reason == Reason.THROTTLED
+                    && request.side == MarketStatus.SUBSCRIBE
+                    && state.rules.isVersion4Active()) {
                 state.subscriptions.revokeSubscription(request);
             }
             reports.refuseMarketRequest(request, reason);
@@ -174,7 +180,7 @@ final class MassStatusSweeper {
         }
         int index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
         int supersededCount = 0;
-        if (state.isVersion4Active()) {
+        if (state.rules.isVersion4Active()) {
             supersededCount = state.instruments.getCount() - state.instruments.countSymbols();
             while (index < instrumentCount && state.instruments.isSuperseded(index)) {
                 index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
@@ -197,7 +203,7 @@ final class MassStatusSweeper {
     }
 
     private void chargeSteps(int sessionId, int stepCount) {
-        if (state.isVersion2Active()) {
+        if (state.rules.isVersion2Active()) {
             credits.chargeWork(sessionId, stepCount, reports.getTimestamp());
         }
     }

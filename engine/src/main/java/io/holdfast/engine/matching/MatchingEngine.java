@@ -1,6 +1,13 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.OpenOrderSampler;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportSink;
+import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.engine.matching.stage.RequestGroup;
+import io.holdfast.engine.matching.stage.RequestStages;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
@@ -64,7 +71,8 @@ public final class MatchingEngine {
         quota = new StorageQuota(memory, sink::countRetainedReports);
         quantum = limits.quantum();
         state = new MatchingState(memory, limits.minDeepOrderCount(), stages);
-        reports = new ReportWriter(state, sink);
+        reports = new ReportWriter(
+                state.rules, state.orders, state.instruments, state.counters, state.hours, state.bands, sink);
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
         matcher = new OrderMatcher(state, closer, sweeps, reports, limits.maxCountedMakers());
@@ -86,7 +94,7 @@ public final class MatchingEngine {
         state.policies.defineSession(sessionId, firmId, definition);
         state.firms.updateSessionFlags(sessionId);
         state.subscriptions.setConfigured(
-                sessionId, definition.statusMessages() == Flag.TRUE && state.isVersion3Active());
+                sessionId, definition.statusMessages() == Flag.TRUE && state.rules.isVersion3Active());
         state.clOrdIds.addSeedEntropy(definition.fileFingerprint());
     }
 
@@ -227,7 +235,7 @@ public final class MatchingEngine {
     /** Called after an ActivateVersion, encoded with {@code leaderSchemaVersion}, has raised {@code previousVersion}. */
     public void onVersionRaised(int previousVersion, int leaderSchemaVersion, long timestampNs) {
         state.instruments.onVersionRaised(leaderSchemaVersion);
-        if (previousVersion < ClusterVersion.V4 && state.isVersion4Active()) {
+        if (previousVersion < ClusterVersion.V4 && state.rules.isVersion4Active()) {
             reports.setTimestamp(timestampNs);
             instrumentMerger.mergeDuplicates();
         }
@@ -239,7 +247,7 @@ public final class MatchingEngine {
             return;
         }
         state.clOrdIdChains.startLinking();
-        if (state.isVersion4Active()) {
+        if (state.rules.isVersion4Active()) {
             state.sessionOrders.addEarlierFinishedOrders();
         }
         // An image of an earlier version lacks these values, so replicas may differ until now.
@@ -266,7 +274,7 @@ public final class MatchingEngine {
                 if (sweeps.trySweepForOpenOrderLimit(request.sessionId)) {
                     return false;
                 }
-                if (request.refusal == Reason.NONE && !state.isVersion4Active()) {
+                if (request.refusal == Reason.NONE && !state.rules.isVersion4Active()) {
                     request.refusal = Reason.THROTTLED;
                 }
             }
@@ -368,7 +376,7 @@ public final class MatchingEngine {
         sweeps.runQuantum();
         state.clOrdIdChains.linkStoredClOrdIds(quantum * RECLAIMED_RECORDS_PER_ORDER, state.counters.getDay());
         // A session can keep a sweep pending for ever, so reclaiming must not wait for an empty queue.
-        if (!hadSweeps || (state.isVersion2Active() && reclaimer.hasWork() && sweeps.allowsReclaiming())) {
+        if (!hadSweeps || (state.rules.isVersion2Active() && reclaimer.hasWork() && sweeps.allowsReclaiming())) {
             reclaimer.reclaimRecords(quantum * RECLAIMED_RECORDS_PER_ORDER);
         }
     }

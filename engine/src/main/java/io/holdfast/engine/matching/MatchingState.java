@@ -1,12 +1,34 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.DepthIndex;
+import io.holdfast.engine.matching.book.Instruments;
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.book.PriceBands;
+import io.holdfast.engine.matching.book.PriceLevels;
+import io.holdfast.engine.matching.bulk.CancelBarriers;
+import io.holdfast.engine.matching.bulk.SelfTradeCancels;
+import io.holdfast.engine.matching.bulk.SweepQueue;
+import io.holdfast.engine.matching.clordid.ClOrdIdChains;
+import io.holdfast.engine.matching.clordid.ClOrdIds;
+import io.holdfast.engine.matching.clordid.HeldCancelTargets;
+import io.holdfast.engine.matching.clordid.RefusedClOrdIds;
+import io.holdfast.engine.matching.clordid.RequestPositions;
+import io.holdfast.engine.matching.controls.Firms;
+import io.holdfast.engine.matching.controls.SessionPolicies;
+import io.holdfast.engine.matching.controls.TradingHours;
+import io.holdfast.engine.matching.order.Counters;
+import io.holdfast.engine.matching.order.LostOrderIds;
+import io.holdfast.engine.matching.order.MatchingRules;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.order.SessionOrders;
+import io.holdfast.engine.matching.order.SessionRecord;
+import io.holdfast.engine.matching.report.StatusSubscriptions;
+import io.holdfast.engine.matching.stage.RequestStages;
 import io.holdfast.engine.matching.table.AttributePool;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
-import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.Messages;
 
 /** The tables that the matching logic shares. Constructing them writes nothing, so the memory may be a restored one. */
 final class MatchingState {
@@ -35,10 +57,7 @@ final class MatchingState {
     final SelfTradeCancels selfTradeCancels;
     final SweepQueue sweepQueue;
     final DepthIndex depthIndex;
-    final ActiveVersion version;
-
-    /** The version never falls, so the order path need not read it again. */
-    private int seenVersion;
+    final MatchingRules rules;
 
     MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
@@ -50,7 +69,7 @@ final class MatchingState {
         hours = new TradingHours(memory);
         bands = new PriceBands(memory);
         instruments = new Instruments(memory, texts, levels, bands, stages.getDecoder()::onInstrumentDefined);
-        version = new ActiveVersion(memory);
+        rules = new MatchingRules(new ActiveVersion(memory));
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
         clOrdIdChains = new ClOrdIdChains(memory, clOrdIdTexts, orders);
@@ -63,33 +82,10 @@ final class MatchingState {
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
         lostOrderIds = new LostOrderIds(memory);
-        depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies, barriers);
+        depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
-    }
-
-    boolean isVersion2Active() {
-        return isActive(ClusterVersion.V2);
-    }
-
-    boolean isVersion3Active() {
-        return isActive(ClusterVersion.V3);
-    }
-
-    boolean isVersion4Active() {
-        return isActive(ClusterVersion.V4);
-    }
-
-    private boolean isActive(int clusterVersion) {
-        if (seenVersion < clusterVersion) {
-            seenVersion = version.getVersion();
-        }
-        return seenVersion >= clusterVersion;
-    }
-
-    boolean hasUnstoredAnswer(Request request) {
-        return Messages.hasUnstoredAnswer(request.type, request.refusal) && isVersion3Active();
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {

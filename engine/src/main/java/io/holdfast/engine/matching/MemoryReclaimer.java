@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 

@@ -1,5 +1,10 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.clordid.ClOrdIds;
+import io.holdfast.engine.matching.clordid.RefusedClOrdIds;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.report.ReportSink;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.sbe.Reason;
 
@@ -8,7 +13,7 @@ import io.holdfast.protocol.sbe.Reason;
  * generation. One that this replica cannot trust restarts the scan, which repeats orders but misses none. An order
  * behind a cancel barrier is listed, because it is open to its broker until its cancel is reported.
  *
- * <p>The day's finished orders follow, latest first, and a cursor among them has FINISHED_BIT. Until the {@link ClOrdIdChains}
+ * <p>The day's finished orders follow, latest first, and a cursor among them has FINISHED_BIT. Until the {@code ClOrdIdChains}
  * are complete, the {@link RefusedClOrdIds} follow instead, and the cursor is the negated count of the remaining slots.
  *
  * <p>An order is listed again for each of its other ClOrdIDs, with that as its OrigClOrdID. A cursor inside such a chain is
@@ -122,7 +127,7 @@ final class OpenOrderScanner {
         int used = clOrdIds.findClOrdId(sessionId, clOrdIdText, hash);
         if (used == clOrdId) {
             reports.describeOrder(order, clOrdIdText, Reason.NONE, timestampNs, target);
-        } else if ((clOrdIds.getOrder(used) == 0 || (clOrdIds.isReleased(used) && !state.isVersion4Active()))
+        } else if ((clOrdIds.getOrder(used) == 0 || (clOrdIds.isReleased(used) && !state.rules.isVersion4Active()))
                 && clOrdIds.findClOrdId(sessionId, clOrdIdText, ClOrdIds.toReusableHash(hash)) == clOrdId) {
             reports.describeOrder(order, clOrdIdText, Reason.EXPIRED, timestampNs, target);
         }

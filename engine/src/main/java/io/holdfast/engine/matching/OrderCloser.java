@@ -1,5 +1,8 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.sbe.Reason;
 
 /** The one way by which an accepted order leaves the open state. */

@@ -1,5 +1,10 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
@@ -73,10 +78,10 @@ final class OrderMatcher {
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
         taker.setOrder(sessionId, order, instrument);
-        taker.checksNotionalAtFills = taker.isMarketOrder || state.isVersion4Active();
+        taker.checksNotionalAtFills = taker.isMarketOrder || state.rules.isVersion4Active();
         if (!taker.hasBand) {
             startMatching();
-        } else if (orders.isFillOrKill(order) && state.isVersion4Active() && findMakerBeyondBand() != 0) {
+        } else if (orders.isFillOrKill(order) && state.rules.isVersion4Active() && findMakerBeyondBand() != 0) {
             startCountingWithinBand(instrument);
         } else {
             phase = Phase.CLEARING;
@@ -177,7 +182,7 @@ final class OrderMatcher {
         }
         if (reason == Reason.NONE) {
             phase = Phase.MATCHING;
-        } else if (!state.isVersion2Active() && fillOrKillCheck.mayCrossCancelledOrders()) {
+        } else if (!state.rules.isVersion2Active() && fillOrKillCheck.mayCrossCancelledOrders()) {
             // Version 1 removes all of those from the book, and a later change of the tick size depends on that.
             phase = Phase.COUNTING;
         } else {

@@ -1,5 +1,11 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.clordid.ClOrdIds;
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
@@ -57,16 +63,17 @@ final class RequestHandler {
         }
         int firstUse = findClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash);
         // The first use of an overtaken refusal's ClOrdID may be its own resend.
-        boolean isInOrder = request.maxOrderId == Long.MAX_VALUE && state.isVersion4Active();
+        boolean isInOrder = request.maxOrderId == Long.MAX_VALUE && state.rules.isVersion4Active();
         if (clOrdIds.getOrder(firstUse) != 0 || (firstUse != 0 && isInOrder)) {
             return;
         }
-        int order = request.type == RequestType.NEW_ORDER && state.isVersion4Active() ? 0 : findAmendedOrder(request);
+        int order =
+                request.type == RequestType.NEW_ORDER && state.rules.isVersion4Active() ? 0 : findAmendedOrder(request);
         boolean isUnstored = Messages.hasUnstoredAnswer(request.type, request.refusal);
         int previous = findRefusal(request);
         if (previous != 0) {
             int previousOrder = clOrdIds.getOrder(previous);
-            boolean namesNoOrder = order == 0 && request.noticeOrderId == 0 && !state.isVersion4Active();
+            boolean namesNoOrder = order == 0 && request.noticeOrderId == 0 && !state.rules.isVersion4Active();
             // A displaced ClOrdID is stored again, because the ring will evict it.
             boolean mayBeDisplaced = isUnstored && order != 0 && previous != clOrdIds.getLatestClOrdId(order);
             if (namesNoOrder || (order == previousOrder && !mayBeDisplaced) || isSentAfter(request, previous)) {
@@ -129,7 +136,7 @@ final class RequestHandler {
         return request.isPossDup
                 && request.refusal != Reason.NONE
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)
-                && state.isVersion4Active();
+                && state.rules.isVersion4Active();
     }
 
     /** A repeat must not look like the refusal of its first use. */
@@ -194,7 +201,7 @@ final class RequestHandler {
     private void handleDuplicate(Request request, int firstOrder) {
         if (request.isPossResend && firstOrder != 0 && request.type != RequestType.MASS_CANCEL) {
             reportStatus(request, firstOrder);
-        } else if (request.isAmendment() && state.isVersion3Active()) {
+        } else if (request.isAmendment() && state.rules.isVersion3Active()) {
             refuseUpdate(request, findAmendedOrder(request), Reason.DUPLICATE_CL_ORD_ID);
         } else {
             int order = request.type == RequestType.NEW_ORDER ? firstOrder : findOrder(request, request.origClOrdId);
@@ -214,12 +221,12 @@ final class RequestHandler {
         orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order));
         if (reason != Reason.NONE || instrument == null) {
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
-            if (state.isVersion4Active()) {
+            if (state.rules.isVersion4Active()) {
                 state.sessionOrders.addFinishedOrder(request.sessionId, order);
             }
             refuseUpdate(request, 0, reason);
         } else {
-            if (state.isVersion3Active()) {
+            if (state.rules.isVersion3Active()) {
                 state.heldCancelTargets.onOrderAccepted(order, orderId);
             }
             state.firms.addOrder(request.sessionId, order);
@@ -231,15 +238,15 @@ final class RequestHandler {
     private void handleAmendment(Request request, int hash) {
         int order = findAmendedOrder(request);
         Reason reason = validator.validateAmendment(request, order);
-        if (reason != Reason.NONE && state.hasUnstoredAnswer(request)) {
+        if (reason != Reason.NONE && state.rules.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);
-            if (state.isVersion4Active()) {
+            if (state.rules.isVersion4Active()) {
                 handleRefusedReplace(request);
             }
             return;
         }
         if (reason != Reason.NONE) {
-            int namedOrder = state.isVersion2Active() ? order : 0;
+            int namedOrder = state.rules.isVersion2Active() ? order : 0;
             int clOrdId = storeClOrdId(request, hash, namedOrder);
             if (namedOrder != 0 && orders.isOpen(namedOrder)) {
                 state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
@@ -247,7 +254,7 @@ final class RequestHandler {
             refuseUpdate(request, order, reason);
             return;
         }
-        if (state.isVersion2Active()) {
+        if (state.rules.isVersion2Active()) {
             useLastAcceptedClOrdId(request, order);
         }
         orders.setClOrdId(order, storeClOrdId(request, hash, order));
@@ -277,14 +284,14 @@ final class RequestHandler {
             removeEarlierRefusal(request);
         }
         int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
-        if (order == 0 && !isReusable && state.isVersion4Active()) {
+        if (order == 0 && !isReusable && state.rules.isVersion4Active()) {
             state.sessionOrders.addFinishedOrder(
                     request.sessionId, orders.createPlaceholder(clOrdId, state.counters.getDay()));
         }
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
-        if (order != 0 ? state.isVersion3Active() : staysFree && state.isVersion4Active()) {
+        if (order != 0 ? state.rules.isVersion3Active() : staysFree && state.rules.isVersion4Active()) {
             state.positions.addClOrdId(request, clOrdId, order);
         }
         return clOrdId;
@@ -292,7 +299,7 @@ final class RequestHandler {
 
     /** A ClOrdID without an order would not hide the refusal. A resent or overtaken request may not be the later one. */
     private void removeEarlierRefusal(Request request) {
-        int refusal = request.maxOrderId == Long.MAX_VALUE && state.isVersion4Active() ? findRefusal(request) : 0;
+        int refusal = request.maxOrderId == Long.MAX_VALUE && state.rules.isVersion4Active() ? findRefusal(request) : 0;
         if (refusal != 0 && (!request.isPossDup || isSentBefore(request, refusal))) {
             clOrdIds.removeFromIndex(refusal);
         }
@@ -319,7 +326,7 @@ final class RequestHandler {
     }
 
     private boolean namesOnlyOrderId(Request request) {
-        return request.origClOrdId.isEmpty() && request.orderId > 0 && state.isVersion3Active();
+        return request.origClOrdId.isEmpty() && request.orderId > 0 && state.rules.isVersion3Active();
     }
 
     /** Like its ClOrdIDs, the OrderID of a finished order leads to it only until the end of its day. */
@@ -349,7 +356,7 @@ final class RequestHandler {
                 closer.applyBarriers(request.sessionId, noticeOrder);
                 return noticeOrder;
             }
-            if (request.noticeOrderId > state.counters.getEndOfDayBarrier() && state.isVersion4Active()) {
+            if (request.noticeOrderId > state.counters.getEndOfDayBarrier() && state.rules.isVersion4Active()) {
                 // No close has freed that order, so a recovery has lost it.
                 return 0;
             }
@@ -364,7 +371,7 @@ final class RequestHandler {
 
     /** A request in order lacks no predecessor, so its notice has then followed a duplicate of {@code text}. */
     private boolean isUsedWithoutOrder(Request request, Text text, int hash) {
-        if (request.maxOrderId != Long.MAX_VALUE || !state.isVersion4Active()) {
+        if (request.maxOrderId != Long.MAX_VALUE || !state.rules.isVersion4Active()) {
             return false;
         }
         int clOrdId = findClOrdId(request.sessionId, text, hash);
@@ -374,7 +381,7 @@ final class RequestHandler {
     /** A gateway may lack a finished order, and then takes a duplicate of its ClOrdID for a first use. */
     private boolean isNoticeOrFinishedOrder(Request request, int order) {
         long orderId = order == 0 ? 0 : orders.getOrderId(order);
-        boolean isKnown = state.isVersion4Active() ? order != 0 : orderId != 0;
+        boolean isKnown = state.rules.isVersion4Active() ? order != 0 : orderId != 0;
         return orderId == request.noticeOrderId || (isKnown && !orders.isOpen(order));
     }
 
@@ -426,7 +433,7 @@ final class RequestHandler {
 
     /** The session pays for the fields that the replace adds to its order. */
     private void setTerms(int order, Request request) {
-        if (request.attributes.isEmpty() || !state.isVersion4Active()) {
+        if (request.attributes.isEmpty() || !state.rules.isVersion4Active()) {
             orders.setTerms(order, request);
             return;
         }
@@ -437,7 +444,7 @@ final class RequestHandler {
 
     private void handleMassCancel(Request request, int hash) {
         Reason reason = validator.validateMassRequest(request, request.instrument);
-        if (reason == Reason.NONE && state.hasUnstoredAnswer(request) && state.isVersion4Active()) {
+        if (reason == Reason.NONE && state.rules.hasUnstoredAnswer(request) && state.rules.isVersion4Active()) {
             // Only a refused request may leave its ClOrdID free. A session without new orders has each scope stored
             // once.
             if (mayCancelOrders(request)) {
@@ -446,14 +453,14 @@ final class RequestHandler {
                 reason = Reason.NO_MATCHING_ORDERS;
             }
         }
-        if (!state.hasUnstoredAnswer(request) || !state.isVersion4Active()) {
+        if (!state.rules.hasUnstoredAnswer(request) || !state.rules.isVersion4Active()) {
             storeClOrdId(request, hash, 0);
         }
         if (reason != Reason.NONE) {
             refuseUpdate(request, 0, reason);
             return;
         }
-        if (request.maxOrderId != Long.MAX_VALUE && state.isVersion4Active()) {
+        if (request.maxOrderId != Long.MAX_VALUE && state.rules.isVersion4Active()) {
             reports.reportMassCancel(request, state.counters.allocateOrderId(), Reason.NONE);
             overtakenMassCancel.startCancelling(request);
             return;

@@ -1,5 +1,13 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.LevelRuns;
+import io.holdfast.engine.matching.book.PriceLevels;
+import io.holdfast.engine.matching.clordid.ClOrdIds;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.report.ReportSink;
+import io.holdfast.engine.matching.stage.BookVisits;
+import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.PrefetchQueue;
 
@@ -78,7 +86,7 @@ final class RequestPrefetcher {
     }
 
     void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
-        checksum += group.readLines() + state.instruments.readInstruments(group);
+        checksum += group.readLines() + group.readInstruments(state.instruments);
         prefetchFirstRecords(group, queue);
         queue.readLines();
 

@@ -1,6 +1,11 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.engine.matching.controls.SessionPolicies;
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.order.Request;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -82,7 +87,7 @@ final class RequestValidator {
         return order != 0
                 && request.quantity <= orders.getFilledQuantity(order)
                 && request.quantity > 0
-                && state.isVersion2Active();
+                && state.rules.isVersion2Active();
     }
 
     /** Like a cancel, a replace that ends its order is subject to no halt, limit or budget. */
@@ -92,14 +97,14 @@ final class RequestValidator {
         }
         if (!request.keepsTimeInForce
                 && (request.hasUnknownTimeInForce || request.timeInForce.value() != orders.getTimeInForceValue(order))
-                && state.isVersion2Active()) {
+                && state.rules.isVersion2Active()) {
             return Reason.TIME_IN_FORCE_MISMATCH;
         }
         if (!orders.hasRoomForAttributes(order, request)) {
             return Reason.REGULATORY_FIELDS_LIMIT;
         }
         if (endsOrder) {
-            boolean keepsPrice = request.price == orders.getPrice(order) && state.isVersion4Active();
+            boolean keepsPrice = request.price == orders.getPrice(order) && state.rules.isVersion4Active();
             return keepsPrice || instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
         }
         Reason reason = validateTerms(request, instrument);
@@ -113,7 +118,8 @@ final class RequestValidator {
     }
 
     Reason validateMassRequest(Request request, @Nullable Instrument instrument) {
-        Reason reason = validateSender(request, request.type == RequestType.MASS_CANCEL || !state.isVersion2Active());
+        Reason reason =
+                validateSender(request, request.type == RequestType.MASS_CANCEL || !state.rules.isVersion2Active());
         if (reason != Reason.NONE) {
             return reason;
         }
@@ -147,10 +153,10 @@ final class RequestValidator {
 
     /** A request that only reduces exposure is also applied on a disabled session. */
     private Reason validateSender(Request request, boolean allowsDisabledSession) {
-        boolean isWaivable = (request.refusal == Reason.STORAGE_BUDGET && state.isVersion3Active())
+        boolean isWaivable = (request.refusal == Reason.STORAGE_BUDGET && state.rules.isVersion3Active())
                 || (request.refusal == Reason.THROTTLED
                         && request.type == RequestType.REPLACE
-                        && state.isVersion4Active());
+                        && state.rules.isVersion4Active());
         if (request.refusal != Reason.NONE && !(isWaivable && allowsDisabledSession)) {
             return request.refusal;
         }

@@ -1,5 +1,10 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.order.EnumTables;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.engine.matching.report.StatusSubscriptions;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.MarketStatus;

@@ -1,5 +1,9 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.bulk.SweepQueue;
+import io.holdfast.engine.matching.bulk.WorkCredits;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.function.BooleanSupplier;
 
@@ -88,7 +92,7 @@ final class SweepScheduler {
      * them. Returns false if none is left then, or before cluster version 4 instead of using the index.
      */
     boolean trySweepForOpenOrderLimit(int sessionId) {
-        if (!state.isVersion2Active()) {
+        if (!state.rules.isVersion2Active()) {
             startSweep(sessionId);
             return true;
         }
@@ -116,7 +120,7 @@ final class SweepScheduler {
     private boolean trySweepWhile(int chargedSessionId, int sessionId, BooleanSupplier isLimited) {
         int orderCount = state.sessionOrders.getOrderCount(sessionId);
         if (getForegroundCredit(chargedSessionId) < -2L * orderCount) {
-            return state.isVersion4Active() && tryCloseIndexedOrders(sessionId, isLimited);
+            return state.rules.isVersion4Active() && tryCloseIndexedOrders(sessionId, isLimited);
         }
         int stepCount = 0;
         for (; stepCount < quantum && cancelSweeper.hasWork(sessionId) && isLimited.getAsBoolean(); stepCount++) {
@@ -160,14 +164,14 @@ final class SweepScheduler {
     }
 
     private long getForegroundCredit(int sessionId) {
-        return state.isVersion2Active()
+        return state.rules.isVersion2Active()
                 ? foregroundCredits.getCredit(
                         sessionId, (long) FOREGROUND_BURST_QUANTA * quantum, reports.getTimestamp())
                 : Long.MAX_VALUE;
     }
 
     private void chargeForegroundSteps(int sessionId, int stepCount) {
-        if (state.isVersion2Active()) {
+        if (state.rules.isVersion2Active()) {
             foregroundCredits.chargeWork(sessionId, stepCount, reports.getTimestamp());
         }
     }

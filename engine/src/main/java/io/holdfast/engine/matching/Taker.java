@@ -1,5 +1,9 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.PriceBands;
+import io.holdfast.engine.matching.controls.SessionPolicies;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
 /**

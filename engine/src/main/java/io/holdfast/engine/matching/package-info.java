@@ -1,6 +1,6 @@
 /**
- * Order matching: books, orders, the day's ClOrdIDs and the reports that they produce. {@link
- * io.holdfast.engine.matching.MatchingEngine} is the entry point. It is deterministic, does no I/O, and depends only on
- * the protocol and on {@code engine.memory}, which holds all of its state.
+ * Order matching. {@link io.holdfast.engine.matching.MatchingEngine} is the entry point. The subpackages own the tables,
+ * and this package has the operations that span them. It is deterministic, does no I/O, and keeps all of its state in
+ * {@code engine.memory}.
  */
 package io.holdfast.engine.matching;

@@ -2,6 +2,8 @@ package io.holdfast.engine.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.matching.stage.RequestDecoder;
+import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.memory.MemoryCapture;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.PrefetchQueue;
@@ -41,22 +43,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * An engine with instruments AAA and BBB, and with one session for each of 4 firms. It asserts that ExecIDs and
  * OrderIDs rise, and numbers the accepted orders from 1 in the reports that it returns.
  */
-final class MatchingFixture {
+public final class MatchingFixture {
     static final int SESSION_COUNT = 4;
     static final long MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
     static final long MAX_QUANTITY = 1_600_000_000;
 
     private static final int CHUNK_SIZE = 4096;
 
-    MatchingEngine engine;
+    public MatchingEngine engine;
     /** The log time. Each request adds 1. */
-    long timestampNs;
+    public long timestampNs;
 
-    long inboundSeqNum;
+    public long inboundSeqNum;
     int resumeCount;
 
     /** Runs between the decode stage and the match stage of each request. */
-    Runnable afterDecoding = () -> {};
+    public Runnable afterDecoding = () -> {};
 
     private final WorkLimits limits;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2048]);
@@ -70,14 +72,14 @@ final class MatchingFixture {
     private long lastExecId;
     private long lastOrderId;
 
-    MatchingFixture(int quantum) {
+    public MatchingFixture(int quantum) {
         this(
                 new WorkLimits(
                         quantum, WorkLimits.PRODUCTION.maxCountedMakers(), WorkLimits.PRODUCTION.minDeepOrderCount()),
                 ClusterVersion.LATEST);
     }
 
-    MatchingFixture(WorkLimits limits, int clusterVersion) {
+    public MatchingFixture(WorkLimits limits, int clusterVersion) {
         this.limits = limits;
         engine = createEngine();
         activateVersion(clusterVersion);
@@ -89,11 +91,11 @@ final class MatchingFixture {
     }
 
     /** Activates {@code clusterVersion} as a leader of the release that introduced it. */
-    void activateVersion(int clusterVersion) {
+    public void activateVersion(int clusterVersion) {
         activateVersion(clusterVersion, clusterVersion);
     }
 
-    void activateVersion(int clusterVersion, int leaderSchemaVersion) {
+    public void activateVersion(int clusterVersion, int leaderSchemaVersion) {
         ActiveVersion version = new ActiveVersion(memory);
         int previousVersion = version.getVersion();
         version.raiseVersion(clusterVersion);
@@ -103,7 +105,7 @@ final class MatchingFixture {
         }
     }
 
-    void defineSession(int sessionId, TestPolicy policy) {
+    public void defineSession(int sessionId, TestPolicy policy) {
         new DefineSessionEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .fileFingerprint(sessionId)
@@ -121,7 +123,8 @@ final class MatchingFixture {
                 new DefineSessionDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }
 
-    CommandOutcome defineInstrument(String symbol, long fingerprint, long tickSize, long lotSize, boolean isHalted) {
+    public CommandOutcome defineInstrument(
+            String symbol, long fingerprint, long tickSize, long lotSize, boolean isHalted) {
         return defineInstrument(
                 symbol,
                 encoder -> encoder.fileFingerprint(fingerprint)
@@ -132,7 +135,7 @@ final class MatchingFixture {
     }
 
     /** {@code changes} sets the fields that differ from those of AAA. */
-    CommandOutcome defineInstrument(String symbol, Consumer<DefineInstrumentEncoder> changes) {
+    public CommandOutcome defineInstrument(String symbol, Consumer<DefineInstrumentEncoder> changes) {
         changes.accept(new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .fileFingerprint(0)
@@ -149,7 +152,7 @@ final class MatchingFixture {
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }
 
-    void defineFirm(int firmId, long maxOpenNotional) {
+    public void defineFirm(int firmId, long maxOpenNotional) {
         new DefineFirmEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .maxOpenNotional(maxOpenNotional);
@@ -157,7 +160,7 @@ final class MatchingFixture {
                 .defineFirm(firmId, new DefineFirmDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }
 
-    long getOpenNotional(int firmId) {
+    public long getOpenNotional(int firmId) {
         engine.getControls()
                 .encodeFirm(firmId, new FirmInfoEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()));
         return new FirmInfoDecoder()
@@ -165,18 +168,18 @@ final class MatchingFixture {
                 .openNotional();
     }
 
-    void defineCalendar(TradingCalendar calendar) {
+    public void defineCalendar(TradingCalendar calendar) {
         engine.getControls().defineCalendar(buffer, 0, calendar.encodeCommand(buffer, 0));
     }
 
-    DefineInstrumentDecoder getInstrument(int index) {
+    public DefineInstrumentDecoder getInstrument(int index) {
         engine.encodeInstrument(
                 index, new DefineInstrumentEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()));
         return new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
     }
 
     /** Applies the requests to the end and returns their reports. */
-    List<TestReport> submitRequests(TestRequest... requests) {
+    public List<TestReport> submitRequests(TestRequest... requests) {
         for (TestRequest request : requests) {
             applyRequest(request, _ -> {});
         }
@@ -208,7 +211,7 @@ final class MatchingFixture {
         return takeReports();
     }
 
-    List<TestReport> finishBackgroundWork() {
+    public List<TestReport> finishBackgroundWork() {
         while (engine.hasBackgroundWork()) {
             engine.runBackgroundStep(timestampNs);
         }
@@ -216,7 +219,7 @@ final class MatchingFixture {
     }
 
     /** Adds one page of open orders to {@code page} and returns the next cursor. */
-    long scanPage(int sessionId, long cursor, int pageSize, List<TestReport> page) {
+    public long scanPage(int sessionId, long cursor, int pageSize, List<TestReport> page) {
         return engine.scanOpenOrders(
                 sessionId,
                 cursor,
@@ -225,7 +228,7 @@ final class MatchingFixture {
                 (_, report, offset, _) -> page.add(decodeReport(sessionId, wrapReport(report, offset))));
     }
 
-    List<TestReport> scanOpenOrders(int sessionId) {
+    public List<TestReport> scanOpenOrders(int sessionId) {
         List<TestReport> items = new ArrayList<>();
         long cursor = 0;
         do {
@@ -243,7 +246,7 @@ final class MatchingFixture {
     }
 
     /** Replaces the engine with one over a copy of its memory. */
-    void restoreFromSnapshot() {
+    public void restoreFromSnapshot() {
         StateMemory copy = StateMemory.onHeap(CHUNK_SIZE);
         List<String> names = memory.getRegionNames();
         engine.getStages().prepareCapture();
@@ -269,13 +272,13 @@ final class MatchingFixture {
         return checksum.getValue();
     }
 
-    List<TestReport> takeReports() {
+    public List<TestReport> takeReports() {
         List<TestReport> taken = List.copyOf(reports);
         reports.clear();
         return taken;
     }
 
-    static void assertReports(List<TestReport> actual, String... expectedSummaries) {
+    public static void assertReports(List<TestReport> actual, String... expectedSummaries) {
         assertThat(actual).map(TestReport::formatSummary).containsExactly(expectedSummaries);
     }
 

@@ -2,6 +2,8 @@ package io.holdfast.engine.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.stage.RequestStages;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.protocol.ClusterVersion;
@@ -18,7 +20,7 @@ class RequestPositionsTest {
     void ordersRequestsOfAnyEpochAndSequenceNumber(int epoch, long seqNum) {
         StateMemory memory = StateMemory.onHeap(4096);
         MatchingState state = new MatchingState(memory, 1, new RequestStages(memory, PipelineConfig.SIMULATION));
-        state.version.raiseVersion(ClusterVersion.V4);
+        state.rules.getVersion().raiseVersion(ClusterVersion.V4);
         Request request = new Request();
         request.isHeld = true;
         request.sessionEpoch = epoch;

@@ -3,7 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
 /** The definition of a session. A limit of 0 means none. */
-record TestPolicy(
+public record TestPolicy(
         int firmId,
         boolean isEnabled,
         boolean isDropCopy,
@@ -13,7 +13,7 @@ record TestPolicy(
         long maxQuantity,
         long maxNotional) {
 
-    static TestPolicy createUnlimited(int firmId, SelfTradePolicy selfTradePolicy) {
+    public static TestPolicy createUnlimited(int firmId, SelfTradePolicy selfTradePolicy) {
         return new TestPolicy(firmId, true, false, true, selfTradePolicy, 0, 0, 0);
     }
 

@@ -7,7 +7,7 @@ import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** A decoded {@code Report} without its ExecID and time. */
-record TestReport(
+public record TestReport(
         int recipientId,
         int sessionId,
         long inboundSeqNum,
@@ -28,7 +28,7 @@ record TestReport(
         static final Fill NONE = new Fill(0, 0, 0);
     }
 
-    record OrderState(
+    public record OrderState(
             long orderId,
             char status,
             char side,
@@ -111,7 +111,7 @@ record TestReport(
     }
 
     /** Returns ClOrdID, ExecType/OrdStatus, and the fill or the reason if there is one. */
-    String formatSummary() {
+    public String formatSummary() {
         String prefix = kind == ReportKind.EXECUTION ? "" : kind + " ";
         String fillText = fill.quantity() == 0 ? "" : " " + fill.quantity() + "@" + fill.price();
         return prefix + clOrdId + " " + execType + "/" + order.status() + fillText

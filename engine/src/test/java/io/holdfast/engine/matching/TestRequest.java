@@ -9,7 +9,7 @@ import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 
 /** A builder of one {@code OrderRequest}. */
-final class TestRequest {
+public final class TestRequest {
     final RequestType type;
     final int sessionId;
     final String clOrdId;
@@ -28,36 +28,37 @@ final class TestRequest {
     /** OrderID(37) as {@link MatchingFixture} numbers the orders, or 0. */
     long orderNumber;
 
-    TestRequest(RequestType type, int sessionId, String clOrdId) {
+    public TestRequest(RequestType type, int sessionId, String clOrdId) {
         this.type = type;
         this.sessionId = sessionId;
         this.clOrdId = clOrdId;
     }
 
-    static TestRequest createBuy(int sessionId, String clOrdId, long quantity, long price) {
+    public static TestRequest createBuy(int sessionId, String clOrdId, long quantity, long price) {
         return new TestRequest(RequestType.NEW_ORDER, sessionId, clOrdId).withTerms(quantity, price);
     }
 
-    static TestRequest createSell(int sessionId, String clOrdId, long quantity, long price) {
+    public static TestRequest createSell(int sessionId, String clOrdId, long quantity, long price) {
         return createBuy(sessionId, clOrdId, quantity, price).withSide('2');
     }
 
-    static TestRequest createCancel(int sessionId, String clOrdId, String origClOrdId) {
+    public static TestRequest createCancel(int sessionId, String clOrdId, String origClOrdId) {
         return new TestRequest(RequestType.CANCEL, sessionId, clOrdId).withOrigClOrdId(origClOrdId);
     }
 
-    static TestRequest createReplace(int sessionId, String clOrdId, String origClOrdId, long quantity, long price) {
+    public static TestRequest createReplace(
+            int sessionId, String clOrdId, String origClOrdId, long quantity, long price) {
         return new TestRequest(RequestType.REPLACE, sessionId, clOrdId)
                 .withOrigClOrdId(origClOrdId)
                 .withTerms(quantity, price)
                 .withTimeInForce(TimeInForce.UNCHANGED);
     }
 
-    static TestRequest createStatus(int sessionId, String clOrdId) {
+    public static TestRequest createStatus(int sessionId, String clOrdId) {
         return new TestRequest(RequestType.STATUS, sessionId, clOrdId);
     }
 
-    static TestRequest createMassCancel(int sessionId, String clOrdId) {
+    public static TestRequest createMassCancel(int sessionId, String clOrdId) {
         return new TestRequest(RequestType.MASS_CANCEL, sessionId, clOrdId)
                 .withSymbol("")
                 .withSide('\0');
@@ -78,12 +79,12 @@ final class TestRequest {
         return this;
     }
 
-    TestRequest withOrigClOrdId(String origClOrdId) {
+    public TestRequest withOrigClOrdId(String origClOrdId) {
         this.origClOrdId = origClOrdId;
         return this;
     }
 
-    TestRequest withSymbol(String symbol) {
+    public TestRequest withSymbol(String symbol) {
         this.symbol = symbol;
         return this;
     }
@@ -103,17 +104,17 @@ final class TestRequest {
         return this;
     }
 
-    TestRequest withSide(char side) {
+    public TestRequest withSide(char side) {
         this.side = side;
         return this;
     }
 
-    TestRequest withTimeInForce(TimeInForce timeInForce) {
+    public TestRequest withTimeInForce(TimeInForce timeInForce) {
         this.timeInForce = timeInForce;
         return this;
     }
 
-    TestRequest withRefusal(Reason refusal) {
+    public TestRequest withRefusal(Reason refusal) {
         this.refusal = refusal;
         return this;
     }

@@ -1,5 +1,8 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.order.FixCodes;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.sbe.Reason;
 
 /** A planted bug, which PlantedBugTest calls in place of {@link ReportWriter#reportAnswer}. */

@@ -1,0 +1,224 @@
+package io.holdfast.engine.matching.book;
+
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.Flag;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The instrument definitions: replicated records, and a heap copy of them for lookups. */
+public final class Instruments {
+    private static final int RECORD_SIZE = 64;
+    private static final int FILE_FINGERPRINT = 0;
+    private static final int TICK_SIZE = 8;
+    private static final int LOT_SIZE = 16;
+    private static final int MIN_PRICE = 24;
+    private static final int MAX_PRICE = 32;
+    private static final int MAX_QUANTITY = 40;
+    private static final int HALTED = 48;
+    private static final int SYMBOL = 52;
+    private static final int BID_BOOK = 56;
+    private static final int ASK_BOOK = 60;
+
+    private final RecordPool records;
+    private final TextPool texts;
+    private final PriceLevels levels;
+    private final PriceBands bands;
+    private final ActiveVersion version;
+    private final Consumer<Instrument> listener;
+    private final SymbolTable symbols = new SymbolTable();
+    private final SymbolLoss symbolLoss;
+
+    public Instruments(
+            StateMemory memory, TextPool texts, PriceLevels levels, PriceBands bands, Consumer<Instrument> listener) {
+        this.bands = bands;
+        this.version = new ActiveVersion(memory);
+        this.listener = listener;
+        this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
+        this.symbolLoss = new SymbolLoss(records, version);
+        this.texts = texts;
+        this.levels = levels;
+        for (int index = 1; index <= records.getHighestRecord(); index++) {
+            loadInstrument(index);
+        }
+    }
+
+    public int getCount() {
+        return symbols.getCount();
+    }
+
+    /** Leaves out the superseded instruments. */
+    public int countSymbols() {
+        return symbols.countSymbols();
+    }
+
+    /** Tells whether a later instrument has the same symbol, which only a {@link SymbolLoss} causes. */
+    public boolean isSuperseded(int index) {
+        return symbols.isSuperseded(index);
+    }
+
+    public void onVersionRaised(int leaderSchemaVersion) {
+        symbolLoss.onVersionRaised(leaderSchemaVersion);
+    }
+
+    public Instrument getInstrument(int index) {
+        return symbols.getInstrument(index);
+    }
+
+    public @Nullable Instrument findInstrument(Text symbol) {
+        Instrument instrument = symbols.findInstrument(symbol);
+        return instrument != null && symbolLoss.isLost(instrument, getCount()) ? null : instrument;
+    }
+
+    public @Nullable Instrument findInstrument(DefineInstrumentDecoder definition) {
+        return findInstrument(decodeSymbol(definition));
+    }
+
+    /** Checks {@code definition} as if {@code addedCount} new instruments had been defined before it. */
+    public DefinitionConflict findConflict(DefineInstrumentDecoder definition, int addedCount) {
+        Text symbol = decodeSymbol(definition);
+        if (symbol.isEmpty()
+                || definition.symbolLength() != symbol.getLength()
+                || !hasValidLimits(definition)
+                || !hasValidBand(definition)) {
+            return DefinitionConflict.INVALID;
+        }
+        Instrument existing = findInstrument(symbol);
+        if (existing == null) {
+            return addedCount >= Orders.MAX_INSTRUMENT_INDEX - getCount()
+                    ? DefinitionConflict.CAPACITY
+                    : DefinitionConflict.NONE;
+        }
+        // Level keys are in ticks.
+        return !isImported(definition, existing)
+                        && definition.tickSize() != existing.tickSize()
+                        && hasRestingOrders(existing)
+                ? DefinitionConflict.TICK_SIZE_WITH_ORDERS
+                : DefinitionConflict.NONE;
+    }
+
+    public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
+        DefinitionConflict conflict = findConflict(definition, 0);
+        if (conflict != DefinitionConflict.NONE) {
+            return conflict == DefinitionConflict.INVALID ? CommandOutcome.INVALID : CommandOutcome.CONFLICT;
+        }
+        Text symbol = decodeSymbol(definition);
+        Instrument existing = findInstrument(symbol);
+        if (existing == null) {
+            storeDefinition(createRecord(symbol), definition);
+        } else if (!isImported(definition, existing)) {
+            storeDefinition(existing.index(), definition);
+        }
+        return CommandOutcome.OK;
+    }
+
+    /** {@code position} is from 0 up to {@link #countSymbols}. */
+    public void encodeInstrument(int position, DefineInstrumentEncoder encoder) {
+        int index = symbols.findIndexAt(position);
+        Instrument instrument = getInstrument(index);
+        byte[] symbolField = new byte[1 + Text.MAX_LENGTH];
+        instrument.symbol().encodeField(symbolField, 0);
+        encoder.fileFingerprint(instrument.fileFingerprint())
+                .tickSize(instrument.tickSize())
+                .lotSize(instrument.lotSize())
+                .minPrice(instrument.minPrice())
+                .maxPrice(instrument.maxPrice())
+                .maxQuantity(instrument.maxQuantity())
+                .halted(Messages.toFlag(instrument.halted()))
+                .bandBasisPoints(instrument.bandBasisPoints())
+                .referencePrice(bands.getDefinedPrice(index))
+                .putSymbol(symbolField, 1, instrument.symbol().getLength());
+    }
+
+    private static Text decodeSymbol(DefineInstrumentDecoder definition) {
+        Text symbol = new Text();
+        byte[] field = new byte[1 + Text.MAX_LENGTH];
+        int length = Math.min(definition.sbeRewind().symbolLength(), Messages.MAX_SYMBOL_LENGTH);
+        definition.buffer().getBytes(definition.limit(), field, 0, 1 + length);
+        symbol.decodeField(field, 0, Messages.MAX_SYMBOL_LENGTH);
+        return symbol;
+    }
+
+    /** Tells whether {@code definition} is a file row that was applied before. */
+    private static boolean isImported(DefineInstrumentDecoder definition, Instrument existing) {
+        return definition.fileFingerprint() != 0 && definition.fileFingerprint() == existing.fileFingerprint();
+    }
+
+    private static boolean hasValidLimits(DefineInstrumentDecoder definition) {
+        return definition.tickSize() > 0
+                && definition.lotSize() > 0
+                && definition.minPrice() >= 0
+                && definition.maxPrice() >= Math.max(definition.minPrice(), definition.tickSize())
+                && definition.maxQuantity() >= definition.lotSize();
+    }
+
+    private boolean hasValidBand(DefineInstrumentDecoder definition) {
+        return !hasBand(definition)
+                || (definition.bandBasisPoints() <= Messages.MAX_BAND_BASIS_POINTS && definition.referencePrice() > 0);
+    }
+
+    private boolean hasBand(DefineInstrumentDecoder definition) {
+        return definition.bandBasisPoints() > 0 && version.isAtLeast(ClusterVersion.V3);
+    }
+
+    private boolean hasRestingOrders(Instrument instrument) {
+        return levels.getBestLevel(instrument.bidBook()) != 0 || levels.getBestLevel(instrument.askBook()) != 0;
+    }
+
+    private int createRecord(Text symbol) {
+        int index = records.allocateRecord();
+        records.putInt(index, SYMBOL, texts.addText(0, symbol, index));
+        records.putInt(index, BID_BOOK, levels.createBook());
+        records.putInt(index, ASK_BOOK, levels.createBook());
+        return index;
+    }
+
+    private void storeDefinition(int index, DefineInstrumentDecoder definition) {
+        // An operator's change keeps the fingerprint, so that importing the unchanged file does not undo it.
+        if (definition.fileFingerprint() != 0) {
+            records.putLong(index, FILE_FINGERPRINT, definition.fileFingerprint());
+        }
+        records.putLong(index, TICK_SIZE, definition.tickSize());
+        records.putLong(index, LOT_SIZE, definition.lotSize());
+        records.putLong(index, MIN_PRICE, definition.minPrice());
+        records.putLong(index, MAX_PRICE, definition.maxPrice());
+        records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
+        records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
+        if (hasBand(definition)) {
+            bands.defineBand(index, definition.bandBasisPoints(), definition.referencePrice());
+        } else if (definition.actingVersion() >= DefineInstrumentDecoder.bandBasisPointsSinceVersion()) {
+            // A halt by the command of an earlier release says nothing about the band.
+            bands.defineBand(index, 0, 0);
+        }
+        loadInstrument(index);
+    }
+
+    private void loadInstrument(int index) {
+        Instrument instrument = new Instrument(
+                index,
+                texts.loadText(records.getInt(index, SYMBOL), new Text()),
+                records.getLong(index, FILE_FINGERPRINT),
+                records.getLong(index, TICK_SIZE),
+                records.getLong(index, LOT_SIZE),
+                records.getLong(index, MIN_PRICE),
+                records.getLong(index, MAX_PRICE),
+                records.getLong(index, MAX_QUANTITY),
+                records.getInt(index, HALTED) != 0,
+                bands.getBasisPoints(index),
+                records.getInt(index, BID_BOOK),
+                records.getInt(index, ASK_BOOK));
+        symbols.putInstrument(instrument);
+        listener.accept(instrument);
+    }
+}

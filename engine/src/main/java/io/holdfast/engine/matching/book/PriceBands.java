@@ -1,0 +1,80 @@
+package io.holdfast.engine.matching.book;
+
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.Messages;
+
+/** The reference price and the limits of each instrument that has a price band. */
+public final class PriceBands {
+    private static final int RECORD_SIZE = 32;
+
+    /** The reference price of the definition. */
+    private static final int DEFINED_PRICE = 0;
+
+    private static final int REFERENCE_PRICE = 8;
+    private static final int BASIS_POINTS = 16;
+
+    private final RecordTable records;
+
+    public PriceBands(StateMemory memory) {
+        records = new RecordTable(memory, "matching.priceBands", RECORD_SIZE);
+    }
+
+    int getBasisPoints(int instrumentIndex) {
+        return records.getInt(instrumentIndex, BASIS_POINTS);
+    }
+
+    long getDefinedPrice(int instrumentIndex) {
+        return records.getLong(instrumentIndex, DEFINED_PRICE);
+    }
+
+    /** Both values are 0 for no band. The same {@code referencePrice} as before leaves that of the last trade in force. */
+    void defineBand(int instrumentIndex, int basisPoints, long referencePrice) {
+        if (basisPoints != getBasisPoints(instrumentIndex)) {
+            records.putInt(instrumentIndex, BASIS_POINTS, basisPoints);
+        }
+        if (referencePrice != getDefinedPrice(instrumentIndex)) {
+            records.putLong(instrumentIndex, DEFINED_PRICE, referencePrice);
+            setReferencePrice(instrumentIndex, referencePrice);
+        }
+    }
+
+    /** Copies the price of the last trade, unless a trade or an operator has given {@code targetIndex} another reference price. */
+    public void inheritReferencePrice(int sourceIndex, int targetIndex) {
+        long definedPrice = getDefinedPrice(sourceIndex);
+        if (getDefinedPrice(targetIndex) == definedPrice
+                && records.getLong(targetIndex, REFERENCE_PRICE) == definedPrice) {
+            setReferencePrice(targetIndex, records.getLong(sourceIndex, REFERENCE_PRICE));
+        }
+    }
+
+    public void setReferencePrice(int instrumentIndex, long price) {
+        records.putLong(instrumentIndex, REFERENCE_PRICE, price);
+    }
+
+    /**
+     * Returns the highest price of the band for a buy order, and the lowest for a sell order. Both are in whole ticks, and
+     * the band is at least a tick wide on each side, so that the price can move.
+     */
+    public long getLimit(Instrument instrument, boolean isBuy) {
+        long referencePrice = records.getLong(instrument.index(), REFERENCE_PRICE);
+        long tickSize = instrument.tickSize();
+        long width = Math.max(
+                tickSize,
+                referencePrice / Messages.MAX_BAND_BASIS_POINTS * instrument.bandBasisPoints()
+                        + referencePrice
+                                % Messages.MAX_BAND_BASIS_POINTS
+                                * instrument.bandBasisPoints()
+                                / Messages.MAX_BAND_BASIS_POINTS);
+        return isBuy
+                ? (referencePrice + Math.min(width, Long.MAX_VALUE - referencePrice)) / tickSize * tickSize
+                : Math.max(1, Math.ceilDiv(referencePrice - width, tickSize)) * tickSize;
+    }
+
+    /** Tells whether a buy order's price is above the band, or a sell order's below it. */
+    public boolean isBeyondBand(Instrument instrument, boolean isBuy, long price) {
+        return instrument.hasBand()
+                && (isBuy ? price > getLimit(instrument, true) : price < getLimit(instrument, false));
+    }
+}

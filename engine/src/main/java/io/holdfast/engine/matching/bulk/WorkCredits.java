@@ -1,0 +1,32 @@
+package io.holdfast.engine.matching.bulk;
+
+import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.platform.TokenBucket;
+
+/** A token bucket for each session. It runs on log time, so every replica computes the same credit. */
+public final class WorkCredits {
+    /** The time at which the session's bucket is full again. */
+    private final LongTable refillTimes;
+
+    /** Holds the row in use. Its capacity is 0, so its overdraft is what the session has used. */
+    private final TokenBucket bucket;
+
+    /** A session regains one unit of work per {@code refillIntervalNs}. */
+    public WorkCredits(StateMemory memory, String name, long refillIntervalNs) {
+        this.refillTimes = new LongTable(memory, name, 1);
+        this.bucket = new TokenBucket(1_000_000_000L / refillIntervalNs, 0);
+    }
+
+    /** Returns how many units of a bucket of size {@code capacity} remain, which is negative after an overdraft. */
+    public long getCredit(int sessionId, long capacity, long timestampNs) {
+        bucket.setEmptyNs(refillTimes.getValue(sessionId, 0));
+        return capacity + bucket.countTokens(timestampNs);
+    }
+
+    public void chargeWork(int sessionId, long unitCount, long timestampNs) {
+        bucket.setEmptyNs(refillTimes.getValue(sessionId, 0));
+        bucket.takeTokens(unitCount, timestampNs);
+        refillTimes.setValue(sessionId, 0, bucket.getEmptyNs());
+    }
+}

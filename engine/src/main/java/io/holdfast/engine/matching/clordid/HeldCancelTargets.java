@@ -1,0 +1,86 @@
+package io.holdfast.engine.matching.clordid;
+
+import io.holdfast.engine.matching.order.Counters;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.order.SessionOrders;
+import io.holdfast.engine.memory.RegionView;
+import io.holdfast.engine.memory.StateMemory;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/** Finds the order of a held request by its OrderID. */
+public final class HeldCancelTargets {
+    /** The order handles by OrderID, counted from the last close or forced recovery. */
+    private final RegionView todaysOrders;
+
+    private final Orders orders;
+    private final SessionOrders sessionOrders;
+    private final Counters counters;
+
+    /** A cache by session, built at the first lookup. No result depends on when that was. */
+    private final Int2ObjectHashMap<OrderIndex> orderIndexes = new Int2ObjectHashMap<>();
+
+    /** The orders of one session that are open or have finished today, except those in {@link #todaysOrders}. */
+    private final class OrderIndex {
+        private final Long2LongHashMap handles = new Long2LongHashMap(0);
+
+        OrderIndex(int sessionId) {
+            for (int order = sessionOrders.getFirstOrder(sessionId);
+                    order != 0;
+                    order = sessionOrders.getNextOrder(order)) {
+                addOrder(order);
+            }
+            for (int order = sessionOrders.getLastFinishedOrder(sessionId);
+                    order != 0;
+                    order = sessionOrders.getPreviousFinishedOrder(order)) {
+                addOrder(order);
+            }
+        }
+
+        private void addOrder(int order) {
+            long orderId = orders.getOrderId(order);
+            if (findTodaysOrder(orderId) == 0) {
+                handles.put(orderId, order);
+            }
+        }
+    }
+
+    public HeldCancelTargets(StateMemory memory, Orders orders, SessionOrders sessionOrders, Counters counters) {
+        todaysOrders = new RegionView(memory, "matching.ordersById");
+        this.orders = orders;
+        this.sessionOrders = sessionOrders;
+        this.counters = counters;
+    }
+
+    public void onOrderAccepted(int order, long orderId) {
+        todaysOrders.putInt((orderId - counters.getDenseOrderIdBase()) * Integer.BYTES, order);
+    }
+
+    /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
+    public int findOrder(int sessionId, long orderId) {
+        int order = findTodaysOrder(orderId);
+        return order != 0 && orders.getSessionId(order) == sessionId ? order : findEarlierOrder(sessionId, orderId);
+    }
+
+    public void dropIndexes() {
+        orderIndexes.clear();
+    }
+
+    private int findTodaysOrder(long orderId) {
+        long index = Math.clamp(orderId - counters.getDenseOrderIdBase(), 0, Integer.MAX_VALUE);
+        int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
+        return hasOrderId(order, orderId) ? order : 0;
+    }
+
+    private int findEarlierOrder(int sessionId, long orderId) {
+        int order = (int) orderIndexes
+                .computeIfAbsent(sessionId, (int _) -> new OrderIndex(sessionId))
+                .handles
+                .get(orderId);
+        return hasOrderId(order, orderId) && !orders.wasClosedBefore(order, counters.getDay()) ? order : 0;
+    }
+
+    private boolean hasOrderId(int order, long orderId) {
+        return orders.isAllocated(order) && orders.getOrderId(order) == orderId;
+    }
+}

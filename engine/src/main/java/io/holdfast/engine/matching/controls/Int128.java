@@ -1,0 +1,49 @@
+package io.holdfast.engine.matching.controls;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
+/** A reusable signed integer of 128 bits, for sums of price times quantity. */
+final class Int128 {
+    private long high;
+    private long low;
+
+    long getHigh() {
+        return high;
+    }
+
+    long getLow() {
+        return low;
+    }
+
+    Int128 setValue(long newHigh, long newLow) {
+        high = newHigh;
+        low = newLow;
+        return this;
+    }
+
+    Int128 addValue(long addedHigh, long addedLow) {
+        int carry = Long.compareUnsigned(low + addedLow, low) < 0 ? 1 : 0;
+        return setValue(high + addedHigh + carry, low + addedLow);
+    }
+
+    Int128 addProduct(long firstFactor, long secondFactor) {
+        return addValue(Math.multiplyHigh(firstFactor, secondFactor), firstFactor * secondFactor);
+    }
+
+    boolean isPositive() {
+        return high > 0 || (high == 0 && low != 0);
+    }
+
+    /** Returns at most Long.MAX_VALUE. The value must not be negative. */
+    long divideRoundingUp(long divisor) {
+        return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(high)
+                        .putLong(low)
+                        .array())
+                .add(BigInteger.valueOf(divisor - 1))
+                .divide(BigInteger.valueOf(divisor))
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValue();
+    }
+}

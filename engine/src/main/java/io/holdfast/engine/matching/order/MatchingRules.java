@@ -1,0 +1,44 @@
+package io.holdfast.engine.matching.order;
+
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+
+/** Tells which matching rules the active cluster version selects. */
+public final class MatchingRules {
+    private final ActiveVersion version;
+
+    /** The version never falls, so the order path need not read it again. */
+    private int seenVersion;
+
+    public MatchingRules(ActiveVersion version) {
+        this.version = version;
+    }
+
+    public ActiveVersion getVersion() {
+        return version;
+    }
+
+    public boolean isVersion2Active() {
+        return isActive(ClusterVersion.V2);
+    }
+
+    public boolean isVersion3Active() {
+        return isActive(ClusterVersion.V3);
+    }
+
+    public boolean isVersion4Active() {
+        return isActive(ClusterVersion.V4);
+    }
+
+    private boolean isActive(int clusterVersion) {
+        if (seenVersion < clusterVersion) {
+            seenVersion = version.getVersion();
+        }
+        return seenVersion >= clusterVersion;
+    }
+
+    public boolean hasUnstoredAnswer(Request request) {
+        return Messages.hasUnstoredAnswer(request.type, request.refusal) && isVersion3Active();
+    }
+}

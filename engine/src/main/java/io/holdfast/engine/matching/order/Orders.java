@@ -1,0 +1,349 @@
+package io.holdfast.engine.matching.order;
+
+import io.holdfast.engine.matching.table.AttributeMerger;
+import io.holdfast.engine.matching.table.AttributePool;
+import io.holdfast.engine.matching.table.Attributes;
+import io.holdfast.engine.matching.table.RecordPool;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.sbe.OrderType;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.TimeInForce;
+import org.agrona.UnsafeApi;
+
+/** Every order of the day, open, closed or rejected, in one cache line each. An order is named by its handle. */
+public final class Orders extends RecordPool {
+    public static final int PREVIOUS_IN_LEVEL = 48;
+    public static final int NEXT_IN_LEVEL = 52;
+    public static final int PREVIOUS_IN_SESSION = 56;
+    static final int NEXT_IN_SESSION = 60;
+
+    private static final int RECORD_SIZE = 64;
+    private static final int ORDER_ID = 0;
+    private static final int PRICE = 8;
+    private static final int AVERAGE_PRICE = 16;
+    private static final int QUANTITY = 24;
+    private static final int FILLED_QUANTITY = 28;
+    private static final int AVERAGE_PRICE_REMAINDER = 32;
+    private static final int CL_ORD_ID = 36;
+    /** The account's text, or the negated handle of the order's attributes, whose user value is the account's text. */
+    private static final int ACCOUNT_OR_ATTRIBUTES = 40;
+
+    private static final int BIT_FIELDS = 44;
+
+    // A closed order is in no level, so its level links hold these.
+    private static final int CLOSING_DAY = PREVIOUS_IN_LEVEL;
+    private static final int REASON_AND_STATUS = NEXT_IN_LEVEL;
+
+    // The parts of BIT_FIELDS. The low byte is the side.
+    private static final int ORDER_TYPE_SHIFT = 8;
+    private static final int TIME_IN_FORCE_SHIFT = 10;
+    private static final int OPEN_FLAG = 1 << 12;
+    private static final int INSTRUMENT_SHIFT = 13;
+    private static final int ENUM_MASK = 3;
+
+    private static final int MARKET = OrderType.MARKET.value();
+    private static final int LIMIT = OrderType.LIMIT.value();
+    private static final int GOOD_TILL_CANCEL = TimeInForce.GOOD_TILL_CANCEL.value();
+    private static final int FILL_OR_KILL = TimeInForce.FILL_OR_KILL.value();
+    private static final int RESTING_TIMES_IN_FORCE = 1 << TimeInForce.DAY.value() | 1 << GOOD_TILL_CANCEL;
+
+    public static final int MAX_INSTRUMENT_INDEX = -1 >>> INSTRUMENT_SHIFT;
+
+    private final TextPool clOrdIdTexts;
+    private final TextPool texts;
+    private final AttributePool attributes;
+    private final Attributes storedAttributes = new Attributes();
+    private final AttributeMerger merger;
+
+    public Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts, AttributePool attributes) {
+        super(memory, "matching.orders", RECORD_SIZE);
+        this.clOrdIdTexts = clOrdIdTexts;
+        this.texts = texts;
+        this.attributes = attributes;
+        this.merger = new AttributeMerger(new ActiveVersion(memory));
+    }
+
+    /** Takes the enums' encoded values. */
+    static boolean canRest(int orderType, int timeInForce) {
+        return orderType == LIMIT && (RESTING_TIMES_IN_FORCE >>> timeInForce & 1) != 0;
+    }
+
+    /** Creates an open order. The caller must then give it a ClOrdID. */
+    public int createOrder(Request request, long orderId, int instrumentIndex) {
+        int order = allocateRecord();
+        int bitFields = Byte.toUnsignedInt(request.side)
+                | request.orderType.value() << ORDER_TYPE_SHIFT
+                | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
+                | OPEN_FLAG
+                | instrumentIndex << INSTRUMENT_SHIFT;
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putLong(pointer + ORDER_ID, orderId);
+        UnsafeApi.putInt(pointer + BIT_FIELDS, bitFields);
+        setTerms(order, request);
+        return order;
+    }
+
+    /** Creates a rejected order without terms, through which {@code clOrdId} is listed although it leads to no order. */
+    public int createPlaceholder(int clOrdId, int day) {
+        int order = allocateRecord();
+        setClOrdId(order, clOrdId);
+        closeOrder(order, FixCodes.REJECTED, Reason.UNKNOWN_ORDER, day);
+        return order;
+    }
+
+    /** Sets the price and quantity, and the account and the attributes if the request has them. */
+    public void setTerms(int order, Request request) {
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putLong(pointer + PRICE, request.price);
+        UnsafeApi.putInt(pointer + QUANTITY, request.quantity);
+        if (changesAccount(order, request) || !request.attributes.isEmpty()) {
+            setAccountAndAttributes(order, request);
+        }
+    }
+
+    /** Tells whether {@link #setTerms} can keep every regulatory field. */
+    public boolean hasRoomForAttributes(int order, Request request) {
+        return request.attributes.isEmpty()
+                || merger.fitsRegulatoryLimit(request.attributes, loadAttributes(order, storedAttributes));
+    }
+
+    boolean changesAccount(int order, Request request) {
+        return !request.account.isEmpty()
+                && (getAccountHandle(order) == 0
+                        || !texts.holdsText(getAccountHandle(order), request.sessionId, request.account));
+    }
+
+    /** Lowers the quantity to what has been filled. */
+    public void removeLeavesQuantity(int order) {
+        putInt(order, QUANTITY, getFilledQuantity(order));
+    }
+
+    /** Returns the handle of the last accepted ClOrdID. */
+    public int getClOrdId(int order) {
+        return getInt(order, CL_ORD_ID);
+    }
+
+    public void setClOrdId(int order, int clOrdId) {
+        putInt(order, CL_ORD_ID, clOrdId);
+    }
+
+    /** Keeps {@code average * filled + remainder} equal to the executed notional, which itself may need 94 bits. */
+    public void addFill(int order, int quantity, long price) {
+        int filledQuantity = addInt(order, FILLED_QUANTITY, quantity);
+        long average = getAveragePrice(order);
+        if (filledQuantity == quantity) {
+            putLong(order, AVERAGE_PRICE, price);
+        } else if (price != average || getInt(order, AVERAGE_PRICE_REMAINDER) != 0) {
+            long quotient = Math.floorDiv(price - average, filledQuantity);
+            long remainder = (long) Math.floorMod(price - average, filledQuantity) * quantity
+                    + getInt(order, AVERAGE_PRICE_REMAINDER);
+            putLong(order, AVERAGE_PRICE, average + quotient * quantity + remainder / filledQuantity);
+            putInt(order, AVERAGE_PRICE_REMAINDER, (int) (remainder % filledQuantity));
+        }
+    }
+
+    /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */
+    public void closeOrder(int order, byte status, Reason reason, int day) {
+        long pointer = getRecordWritePointer(order);
+        UnsafeApi.putInt(pointer + BIT_FIELDS, UnsafeApi.getInt(pointer + BIT_FIELDS) & ~OPEN_FLAG);
+        UnsafeApi.putInt(pointer + CLOSING_DAY, day);
+        UnsafeApi.putInt(pointer + REASON_AND_STATUS, reason.value() << Byte.SIZE | status);
+    }
+
+    public void freeOrder(int order) {
+        texts.freeText(getAccountHandle(order));
+        attributes.freeAttributes(getAttributesHandle(order));
+        freeRecord(order);
+    }
+
+    /** Returns about how much memory the order takes without its ClOrdIDs. */
+    public int measureBytes(int order) {
+        return hasAccountOrAttributes(order)
+                ? RECORD_SIZE * 3 / 2 + loadAttributes(order, storedAttributes).getFieldLength()
+                : RECORD_SIZE;
+    }
+
+    public int getHighestOrder() {
+        return getHighestRecord();
+    }
+
+    public boolean isAllocated(int order) {
+        return order > 0 && order <= getHighestOrder() && getInt(order, CL_ORD_ID) != 0;
+    }
+
+    public boolean isOpen(int order) {
+        return (getBitFields(order) & OPEN_FLAG) != 0;
+    }
+
+    public boolean wasClosedBefore(int order, int day) {
+        return !isOpen(order) && getInt(order, CLOSING_DAY) < day;
+    }
+
+    /** Returns OrdStatus(39). */
+    public byte getStatus(int order) {
+        if (!isOpen(order)) {
+            return (byte) getInt(order, REASON_AND_STATUS);
+        }
+        return getFilledQuantity(order) == 0 ? FixCodes.NEW : FixCodes.STATUS_PARTIALLY_FILLED;
+    }
+
+    /** Returns why the order was rejected, cancelled or expired. */
+    public Reason getClosingReason(int order) {
+        return isOpen(order) ? Reason.NONE : Reason.get((short) (getInt(order, REASON_AND_STATUS) >>> Byte.SIZE));
+    }
+
+    /** Returns 0 for a rejected order. */
+    public long getOrderId(int order) {
+        return getLong(order, ORDER_ID);
+    }
+
+    public int getSessionId(int order) {
+        return clOrdIdTexts.getSessionId(getInt(order, CL_ORD_ID));
+    }
+
+    /** Returns 0 for an order that was rejected with an unknown symbol. */
+    public int getInstrumentIndex(int order) {
+        return getBitFields(order) >>> INSTRUMENT_SHIFT;
+    }
+
+    /** The order must be in no book. */
+    public void setInstrumentIndex(int order, int instrumentIndex) {
+        putInt(
+                order,
+                BIT_FIELDS,
+                (getBitFields(order) & ((1 << INSTRUMENT_SHIFT) - 1)) | instrumentIndex << INSTRUMENT_SHIFT);
+    }
+
+    public byte getSide(int order) {
+        return (byte) getBitFields(order);
+    }
+
+    public boolean isBuy(int order) {
+        return getSide(order) == FixCodes.BUY;
+    }
+
+    public int getOrderTypeValue(int order) {
+        return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK;
+    }
+
+    public boolean isMarketOrder(int order) {
+        return getOrderTypeValue(order) == MARKET;
+    }
+
+    public int getTimeInForceValue(int order) {
+        return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK;
+    }
+
+    public boolean canRest(int order) {
+        return canRest(getOrderTypeValue(order), getTimeInForceValue(order));
+    }
+
+    public boolean isFillOrKill(int order) {
+        return getTimeInForceValue(order) == FILL_OR_KILL;
+    }
+
+    public boolean isGoodTillCancel(int order) {
+        return getTimeInForceValue(order) == GOOD_TILL_CANCEL;
+    }
+
+    public long getPrice(int order) {
+        return getLong(order, PRICE);
+    }
+
+    /** Returns the average execution price, rounded down. */
+    public long getAveragePrice(int order) {
+        return getLong(order, AVERAGE_PRICE);
+    }
+
+    public int getQuantity(int order) {
+        return getInt(order, QUANTITY);
+    }
+
+    public int getFilledQuantity(int order) {
+        return getInt(order, FILLED_QUANTITY);
+    }
+
+    public int getLeavesQuantity(int order) {
+        return isOpen(order) ? getQuantity(order) - getFilledQuantity(order) : 0;
+    }
+
+    /** Loads the latest ClOrdID of the order's chain. */
+    public Text loadClOrdId(int order, Text target) {
+        return clOrdIdTexts.loadText(getInt(order, CL_ORD_ID), target);
+    }
+
+    public boolean hasAccountOrAttributes(int order) {
+        return getInt(order, ACCOUNT_OR_ATTRIBUTES) != 0;
+    }
+
+    public Text loadAccount(int order, Text target) {
+        return texts.loadText(getAccountHandle(order), target);
+    }
+
+    public Attributes loadAttributes(int order, Attributes target) {
+        return attributes.loadAttributes(getAttributesHandle(order), target);
+    }
+
+    /** {@code link} is one of the four PREVIOUS_IN and NEXT_IN constants. */
+    public int getLink(int order, int link) {
+        return getInt(order, link);
+    }
+
+    public void setLink(int order, int link, int target) {
+        putInt(order, link, target);
+    }
+
+    /** Queues the records of the next {@code count} new orders, unless they come from the free list. */
+    public void prefetchNewOrders(int count, PrefetchQueue queue) {
+        prefetchRange((getHighestRecord() + 1L) * RECORD_SIZE, count * RECORD_SIZE, queue);
+    }
+
+    /** Queues what removing and reporting an open order reads or writes. */
+    public void prefetchReferences(int order, PrefetchQueue queue) {
+        prefetchRecord(getLink(order, PREVIOUS_IN_LEVEL), queue);
+        prefetchRecord(getLink(order, NEXT_IN_LEVEL), queue);
+        prefetchRecord(getLink(order, PREVIOUS_IN_SESSION), queue);
+        prefetchRecord(getLink(order, NEXT_IN_SESSION), queue);
+        clOrdIdTexts.prefetchText(getClOrdId(order), queue);
+        int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
+        if (handle != 0) {
+            attributes.prefetchRecord(-handle, queue);
+            texts.prefetchText(handle, queue);
+        }
+    }
+
+    private void setAccountAndAttributes(int order, Request request) {
+        int accountHandle = getAccountHandle(order);
+        if (!request.account.isEmpty()) {
+            texts.freeText(accountHandle);
+            accountHandle = texts.addText(request.sessionId, request.account, order);
+        }
+        int attributesHandle = getAttributesHandle(order);
+        if (!request.attributes.isEmpty()) {
+            Attributes merged = merger.mergeAttributes(request.attributes, loadAttributes(order, storedAttributes));
+            attributes.freeAttributes(attributesHandle);
+            attributesHandle = attributes.addAttributes(merged);
+        }
+        if (attributesHandle != 0) {
+            attributes.setUserValue(attributesHandle, accountHandle);
+        }
+        putInt(order, ACCOUNT_OR_ATTRIBUTES, attributesHandle == 0 ? accountHandle : -attributesHandle);
+    }
+
+    private int getAccountHandle(int order) {
+        int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
+        return handle >= 0 ? handle : attributes.getUserValue(-handle);
+    }
+
+    private int getAttributesHandle(int order) {
+        return Math.max(0, -getInt(order, ACCOUNT_OR_ATTRIBUTES));
+    }
+
+    private int getBitFields(int order) {
+        return getInt(order, BIT_FIELDS);
+    }
+}
