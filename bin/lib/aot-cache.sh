@@ -1,5 +1,5 @@
 # Sourced by bin/holdfast. An ahead-of-time cache holds the classes of a training run, already parsed and linked.
-# See journal/launcher-and-local-nodes.md.
+# See journal/decisions/launcher-and-local-nodes.md.
 #
 # A cache fits one JDK build, one set of jars and one garbage collector. The JVM ignores one that does not fit.
 

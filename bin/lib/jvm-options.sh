@@ -3,7 +3,7 @@
 small_machine_core_count=4
 
 # By default the JIT leaves out the branches that it has not seen taken, and a failover takes many for the first time.
-# Each would throw the compiled order path away at the worst moment. See journal/failover.md.
+# Each would throw the compiled order path away at the worst moment. See journal/decisions/failover.md.
 compile_all_branches=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
 
 add_node_options() {
@@ -27,7 +27,7 @@ add_node_options() {
 }
 
 # A node runs the packages $@ of io.holdfast only in its warm-up, where they would take most of the compiler's time and memory.
-# With this limit the optimizing compiler gives up at once, and they stay in the first tier. See journal/warm-up.md.
+# With this limit the optimizing compiler gives up at once, and they stay in the first tier. See journal/decisions/warm-up.md.
 skip_optimization() {
   jvm_options+=(-XX:CompileCommand=quiet)
   local package_name
@@ -49,7 +49,7 @@ use_huge_pages() {
 }
 
 # Linux stalls a threaded process for 10 to 30 ms each time that its file descriptor table doubles. Using a high
-# descriptor once grows the table of this shell, which the JVM inherits. See journal/session-isolation.md.
+# descriptor once grows the table of this shell, which the JVM inherits. See journal/decisions/session-isolation.md.
 reserve_file_descriptors() {
   { ulimit -Sn hard && true 8191</dev/null; } 2>/dev/null || true
 }
@@ -76,10 +76,10 @@ select_jvm_options() {
       ;;
     gateway)
       # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
-      # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/response-deadline.md.
+      # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/decisions/response-deadline.md.
       add_node_options 288m 192m 1000m
       skip_optimization platform.simulation loadgen matcher engine consensus
-      # Less inlining halves the compiler's time and memory. See journal/warm-up.md.
+      # Less inlining halves the compiler's time and memory. See journal/decisions/warm-up.md.
       jvm_options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
       # The C library would keep about 70 MB that the compiler has freed.
       jvm_options+=(-XX:TrimNativeHeapInterval=15000)
@@ -92,7 +92,7 @@ select_jvm_options() {
       jvm_options+=("${compile_all_branches[@]}" -XX:AutoBoxCacheMax=65536)
       # The brokers' record is gigabytes, in which cancels look their orders up at random.
       use_huge_pages
-      # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/tls.md.
+      # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/measurements/tls.md.
       [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;
     export | audit | backup | verify-backup | restore) jvm_options+=(-XX:+UseSerialGC) ;;

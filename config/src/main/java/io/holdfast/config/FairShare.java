@@ -1,6 +1,6 @@
 package io.holdfast.config;
 
-/** Decides which firms get no more of a memory or disk budget. See journal/cost-model.md. */
+/** Decides which firms get no more of a memory or disk budget. See journal/decisions/cost-model.md. */
 public final class FairShare {
     /** From here on every firm is restricted. */
     public static final double EXHAUSTED_FRACTION = 0.95;

@@ -29,7 +29,7 @@ public final class LoadRun implements AutoCloseable {
     private static final double REQUESTS_PER_SECOND_PER_THREAD = 30_000;
     private static final double TLS_REQUESTS_PER_SECOND_PER_THREAD = 22_000;
 
-    /** More would starve a venue that shares 32 cores with them. See journal/gateway-speed.md. */
+    /** More would starve a venue that shares 32 cores with them. See journal/measurements/gateway-speed.md. */
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 6;
 
     private static final int CORES_PER_THREAD = 3;

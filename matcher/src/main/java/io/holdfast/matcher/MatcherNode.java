@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 
 /**
  * One matcher. It wires three agents, each on an event loop of its own unless the machine is small: the gateways' I/O,
- * consensus, and the engine, whose loop is the one that runs this object. See journal/matcher-threads.md.
+ * consensus, and the engine, whose loop is the one that runs this object. See journal/decisions/matcher-threads.md.
  */
 public final class MatcherNode implements Agent {
     /** What a gateway may send beyond its window: its sequence records and one more batch. */

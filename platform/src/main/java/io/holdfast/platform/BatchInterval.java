@@ -2,7 +2,7 @@ package io.holdfast.platform;
 
 /**
  * How long a busy sender gathers requests. Each TCP segment costs its receiver about as much as an order does, so the interval
- * is a fraction of the commit latency, and grows as the cluster slows down. See journal/gateway-speed.md.
+ * is a fraction of the commit latency, and grows as the cluster slows down. See journal/measurements/gateway-speed.md.
  */
 public final class BatchInterval {
     private static final long INITIAL_INTERVAL_NS = 300_000;

@@ -29,7 +29,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private static final long SHARED_THREAD_LINGER_NS = 30_000_000;
 
     /**
-     * Idle strategy. See journal/event-loop.md.
+     * Idle strategy. See journal/decisions/event-loop.md.
      *
      * @param spinNs how long a busy loop polls without blocking after work and before a requested wake-up. The selector's
      *     timeout counts whole milliseconds, so a wake-up can be late by 1 ms minus this value.

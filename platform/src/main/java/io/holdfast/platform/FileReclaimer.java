@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes a file's name at once and frees its blocks gradually. A file system that discards freed blocks would otherwise
- * hold every fsync on the device for 60 ms per GiB. See journal/background-io.md.
+ * hold every fsync on the device for 60 ms per GiB. See journal/decisions/background-io.md.
  */
 final class FileReclaimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileReclaimer.class);

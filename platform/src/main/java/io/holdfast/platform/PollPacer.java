@@ -2,7 +2,7 @@ package io.holdfast.platform;
 
 /**
  * Spaces the polls of a loop with many socket events, as interrupt moderation does. Waking a blocked thread costs more than
- * handling a message, so one timed wake-up for several messages saves CPU time at both ends. See journal/gateway-speed.md.
+ * handling a message, so one timed wake-up for several messages saves CPU time at both ends. See journal/measurements/gateway-speed.md.
  */
 final class PollPacer {
     static final long INTERVAL_NS = 200_000;

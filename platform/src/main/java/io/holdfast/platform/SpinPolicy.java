@@ -2,7 +2,7 @@ package io.holdfast.platform;
 
 /**
  * Lets a thread spin only while its work arrives often. Waking a blocked thread costs both ends tens of microseconds,
- * but an idle node's heartbeats must not keep a core busy. See journal/event-loop.md.
+ * but an idle node's heartbeats must not keep a core busy. See journal/decisions/event-loop.md.
  */
 final class SpinPolicy {
     private static final long WINDOW_NS = 20_000_000;

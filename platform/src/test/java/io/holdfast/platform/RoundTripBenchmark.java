@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Measures the loopback round trip of one link between two event loops. See journal/event-loop.md. */
+/** Measures the loopback round trip of one link between two event loops. See journal/decisions/event-loop.md. */
 public final class RoundTripBenchmark {
     private static final int SAMPLE_COUNT = 20_000;
     private static final UnsafeBuffer MESSAGE = new UnsafeBuffer(new byte[128]);

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Faults accumulate on a minority of the matchers, and last until the brokers have finished. The first leader is matcher-0.
- * No broker may get a late response. journal/simulation.md names the seeds from which the scenarios come.
+ * No broker may get a late response. journal/decisions/simulation.md names the seeds from which the scenarios come.
  */
 class FaultyMinorityScenarioTest {
     /** A follower that gets no entries for this long needs a snapshot, whose download outlasts the response deadline. */

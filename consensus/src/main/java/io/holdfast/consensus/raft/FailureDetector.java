@@ -5,7 +5,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Measures the leader's silence against a timeout that lies just above the usual jitter. Time during which this
- * replica's own event loop was late does not count as silence. See journal/failure-detector.md.
+ * replica's own event loop was late does not count as silence. See journal/decisions/failure-detector.md.
  */
 final class FailureDetector {
     private static final double JITTER_MARGIN = 1.5;

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The one rule for replacing a leader that still runs: its {@link Cost} exceeds another member's by the margin. The
  * leader compares itself with each follower, and each follower compares the leader with itself. It uses no fixed limit,
- * because a new leader is no cure for a delay that all members share. See journal/handover-rule.md.
+ * because a new leader is no cure for a delay that all members share. See journal/decisions/handover-rule.md.
  */
 final class HandoverPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);

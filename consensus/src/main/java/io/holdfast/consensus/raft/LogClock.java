@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * Computes the agreed time: the latest time that the wall clocks of a majority have reached. Every time is kept as an
- * offset from this replica's monotonic clock, so an entry needs no round trip. See journal/log-time.md.
+ * offset from this replica's monotonic clock, so an entry needs no round trip. See journal/decisions/log-time.md.
  */
 final class LogClock {
     /** A peer's clock appears late by the delay of its Status, so this replica's own is better if it is this close. */

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a log position that covers every entry which a restarted replica may have forgotten. The longest log present is
- * one if the intact disks present are a quorum even without those that may be old. See journal/recovery-gate.md.
+ * one if the intact disks present are a quorum even without those that may be old. See journal/decisions/recovery-gate.md.
  */
 final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */

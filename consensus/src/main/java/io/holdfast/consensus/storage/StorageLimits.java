@@ -37,7 +37,7 @@ public record StorageLimits(int maxEntryLength, int cacheBytes, int segmentBytes
         return Math.min(MAX_BACKGROUND_IO_BYTES, segmentBytes / 4);
     }
 
-    /** Returns the size of one write of blank space. A disk's cost is mostly per write; see journal/matcher-rate.md. */
+    /** Returns the size of one write of blank space. A disk's cost is mostly per write; see journal/measurements/matcher-rate.md. */
     int getBlankChunkBytes() {
         return Math.min(4 * MAX_BACKGROUND_IO_BYTES, segmentBytes / 4);
     }

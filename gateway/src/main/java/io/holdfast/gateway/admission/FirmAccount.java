@@ -4,7 +4,7 @@ import io.holdfast.platform.TokenBucket;
 
 /**
  * The work that one firm causes at this gateway. Each charge returns the time until which the session that caused it must wait,
- * so the firm's sessions take turns. See journal/cost-model.md.
+ * so the firm's sessions take turns. See journal/decisions/cost-model.md.
  */
 public final class FirmAccount {
     /** How many answers that change no order a firm may have stored during one restriction. */

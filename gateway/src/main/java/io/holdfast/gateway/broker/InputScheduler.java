@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Parses the input of the connections that have sent more than one turn's worth, round-robin and a bounded amount per
- * event loop iteration. See journal/response-deadline.md.
+ * event loop iteration. See journal/decisions/response-deadline.md.
  */
 public final class InputScheduler {
     static final int MAX_TURNS_PER_STEP = 16;

@@ -2,7 +2,7 @@ package io.holdfast.gateway.cluster;
 
 /**
  * The highest commit that this gateway has accepted. Restarted matchers rely on it instead of an absent matcher's log,
- * so it is also a promise: below the fence term, the gateway accepts nothing later. See journal/recovery-gate.md.
+ * so it is also a promise: below the fence term, the gateway accepts nothing later. See journal/decisions/recovery-gate.md.
  */
 final class CommitWitness {
     private long term;

@@ -2,7 +2,7 @@ package io.holdfast.gateway.cluster;
 
 /**
  * Measures the time for which the gateway has waited for the leader. It omits most of a long event loop iteration, as of
- * a cold gateway, because the answers then wait for the gateway. See journal/bug-104-cold-gateway-refuses-orders.md.
+ * a cold gateway, because the answers then wait for the gateway. See journal/bugs/bug-104-cold-gateway-refuses-orders.md.
  */
 final class LeaderWaitClock {
     private static final long MAX_ITERATION_NS = 50_000_000L;

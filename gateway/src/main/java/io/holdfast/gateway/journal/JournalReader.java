@@ -11,7 +11,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Reads the journal's chunks ahead of their transmission. A backlog shrinks only while it is read faster than it grows, so
- * a read takes many chunks and never waits for a write. See journal/outage-recovery.md.
+ * a read takes many chunks and never waits for a write. See journal/decisions/outage-recovery.md.
  */
 final class JournalReader implements Worker.Task {
     private static final int READ_AHEAD_LENGTH = 512 * 1024;

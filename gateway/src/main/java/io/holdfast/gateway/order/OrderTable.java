@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * The entries of every {@link OrderCache} of a gateway: one record for each order, to which the keys of all its ClOrdIDs refer.
  * One table has a steady size, whereas thousands of small ones would each grow with every new peak of their own. See
- * journal/order-path.md and journal/clordid-aliases.md.
+ * journal/measurements/order-path.md and journal/decisions/clordid-aliases.md.
  */
 public final class OrderTable {
     /** Even, so that a stored key stays odd. */

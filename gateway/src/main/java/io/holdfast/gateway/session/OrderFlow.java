@@ -308,7 +308,7 @@ final class OrderFlow {
 
     /**
      * In a long outage no request waits. The limit falls gradually, because responses then outpace requests, and
-     * a gateway in its first outage has little capacity to spare. See journal/response-deadline.md.
+     * a gateway in its first outage has little capacity to spare. See journal/decisions/response-deadline.md.
      */
     static long computeMaxWaitNs(long leaderlessNs) {
         return Math.clamp(

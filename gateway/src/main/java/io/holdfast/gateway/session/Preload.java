@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The orders of a session that is still at another gateway, kept current through a second subscription to its reports. Its
- * Logon reply here then waits for no load. See journal/gateway-maintenance.md.
+ * Logon reply here then waits for no load. See journal/decisions/gateway-maintenance.md.
  */
 final class Preload implements FetchOwner {
     private final int sessionId;

@@ -34,7 +34,7 @@ public final class ArchiveService {
     private static final int MAX_PENDING_READ_COUNT = 16;
     private static final int MAX_ZONE_DIFFERENCE_DAYS = 2;
 
-    /** What is assumed of a day that is not yet compressed. journal/archive.md has the measured ratio. */
+    /** What is assumed of a day that is not yet compressed. journal/decisions/archive.md has the measured ratio. */
     private static final int ASSUMED_COMPRESSION_RATIO = 3;
 
     /** A closed day, with the size of this matcher's file. The flags are those of ClosedDayInfo. */

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ArchiveWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveWriter.class);
 
-    /** Of compressed blocks, for which about five times as much is read. See journal/archive.md. */
+    /** Of compressed blocks, for which about five times as much is read. See journal/decisions/archive.md. */
     private static final long BYTES_PER_SECOND = 1536 * 1024;
 
     private static final long MISSING_BLOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);

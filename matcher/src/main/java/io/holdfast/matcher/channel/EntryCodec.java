@@ -8,7 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The compressed form of a log entry, from cluster version 3: the int32 {@link #MARKER} in place of the first command's
- * length, and one Zstandard frame. A result is valid until the next call. See journal/outage-recovery.md.
+ * length, and one Zstandard frame. A result is valid until the next call. See journal/decisions/outage-recovery.md.
  */
 public final class EntryCodec {
     private static final int MARKER = -1;

@@ -3,7 +3,7 @@ package io.holdfast.matcher.delivery;
 /**
  * Finds the reports per second that any one firm may cause: what the others leave of the usable capacity, and less
  * while the event loop is saturated. One limit for all slows only the heaviest firms. See
- * journal/cost-model.md.
+ * journal/decisions/cost-model.md.
  */
 final class FairRateController {
     /** The part of the measured capacity that one firm may fill. The rest absorbs the other firms' bursts. */

@@ -24,7 +24,7 @@ final class EntryProposer implements EngineProxy.Listener {
     /** In full entries. A failover's backlog is smaller, so only that of an outage or an overload is compressed. */
     private static final int MIN_COMPRESSED_BACKLOG_ENTRY_COUNT = 4;
 
-    /** In full entries per window. At such a flow the log's bytes delay a commit more than compression; see journal/matcher-rate.md. */
+    /** In full entries per window. At such a flow the log's bytes delay a commit more than compression; see journal/measurements/matcher-rate.md. */
     private static final int MIN_COMPRESSED_FLOW_ENTRY_COUNT = 16;
 
     /** Long enough that a failover's backlog does not count as such a flow. */

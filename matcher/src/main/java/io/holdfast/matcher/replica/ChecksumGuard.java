@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops this replica if its reports differ from the others'. The leader may be the one that differs, so a majority
- * decides: see journal/checksum-vote.md. A checkpoint is an entry that starts with a VerifyChecksum.
+ * decides: see journal/decisions/checksum-vote.md. A checkpoint is an entry that starts with a VerifyChecksum.
  *
  * <p>Only a replica that saw the checkpoint commit may vote against it. A majority may have confirmed an older one, and brokers
  * have its reports, so replays that contradict it prove nothing by agreeing with each other.

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps apart the nodes of clusters that were formatted with the same configuration. A formatted or empty data directory
- * is bound, once, to the first majority of matchers whose {@link FormatIds} agree. See journal/format-ids.md.
+ * is bound, once, to the first majority of matchers whose {@link FormatIds} agree. See journal/decisions/format-ids.md.
  */
 public final class ClusterBinding implements PeerFilter {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);

@@ -10,7 +10,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Converts between whole {@link Frames} and the Zstandard data of a block. Blocks are independent, so the links of an event
- * loop share one instance. Each result is in {@link #getOutput} until the next call. See journal/link-compression.md.
+ * loop share one instance. Each result is in {@link #getOutput} until the next call. See journal/decisions/link-compression.md.
  */
 final class FrameCompressor {
     private static final int COMPRESSION_LEVEL = 1;

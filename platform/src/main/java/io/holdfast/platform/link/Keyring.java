@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The HMAC keys of one process: one for each peer's credential, and the shared secret if the cluster still has one. It is
- * immutable, and all key agreement happens in its constructor, so a handshake costs only hashes. See journal/credentials.md.
+ * immutable, and all key agreement happens in its constructor, so a handshake costs only hashes. See journal/decisions/credentials.md.
  */
 public final class Keyring {
     static final String ALGORITHM = "HmacSHA256";

@@ -11,8 +11,8 @@ A cancel or status request for K then gets "Unknown order". The checker expects 
 The specification says: "The ClOrdID of a refused cancel or replace still leads to its order, also after 380=4". It names no
 exception for reuse, so that sentence alone supports the checker, and this verdict is an interpretation. The specification does not say
 whether 380=4 uses a ClOrdID up. Holdfast and the checker both take it as free, and
-[the FIX specification](../docs/fix-spec.md) gives it to the request that reuses it. The checker does so only if that
-request has an order. Its expectation is the [bug](bug-045-refused-order-keeps-alias.md) in which the cancel of a refused order
+[the FIX specification](../../docs/fix-spec.md) gives it to the request that reuses it. The checker does so only if that
+request has an order. Its expectation is the [bug](../bugs/bug-045-refused-order-keeps-alias.md) in which the cancel of a refused order
 cancelled another one.
 
 The correction is to forget the refused replace's order at such a reuse.

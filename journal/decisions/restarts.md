@@ -24,7 +24,7 @@ The copy-on-write pool is now trimmed two minutes after a snapshot, so the next 
 
 ### Reusing unchanged pages
 
-[`experiments/snapshot-layers.patch`](experiments/snapshot-layers.patch) applies to f5bbc9c6. It writes the ClOrdID texts, the report
+[`experiments/snapshot-layers.patch`](../experiments/snapshot-layers.patch) applies to f5bbc9c6. It writes the ClOrdID texts, the report
 index, the sequence runs and the OrderID index as *layers*: files of the pages that changed since the previous snapshot. SHA-256
 digests find those pages, since a write barrier would slow the match thread. Its `SnapshotBenchmark 4 3200000` takes a snapshot
 after each 21 s of peak flow:

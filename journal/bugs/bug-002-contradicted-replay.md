@@ -5,7 +5,7 @@
 **Symptom.** After a whole-cluster restart on a release that replayed the log differently, each matcher logged a checksum
 mismatch. They then served the rewritten history, and activated a cluster version that prevented the way back.
 
-**Cause.** `ChecksumGuard` let any majority overrule a checkpoint, so that [one bad leader](checksum-vote.md) cannot stop the others.
+**Cause.** `ChecksumGuard` let any majority overrule a checkpoint, so that [one bad leader](../decisions/checksum-vote.md) cannot stop the others.
 Replays by the same code agree with each other whether they are right or not.
 
 **Fix.** Only a replica that saw a checkpoint commit may vote against it. One that contradicts a replayed checkpoint sends no vote,

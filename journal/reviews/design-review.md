@@ -8,7 +8,7 @@ its earlier form. Searches covered the whole tree; only the largest classes and 
 | finding | fix |
 | --- | --- |
 | A leader whose state machine applied nothing kept leading for 1 s instead of 200 ms, because the limit had been raised for saturated leaders. | `HandoverPolicy` times a stall and a lag apart. Only a leader that advances gets 1 s. |
-| A stale Logon with 141=Y reset a session that had since logged on elsewhere and closed. | It is refused in every state, by the highest accepted SendingTime; see [sequence-numbers.md](sequence-numbers.md). Its three test cases fail without the rule. |
+| A stale Logon with 141=Y reset a session that had since logged on elsewhere and closed. | It is refused in every state, by the highest accepted SendingTime; see [sequence-numbers.md](../decisions/sequence-numbers.md). Its three test cases fail without the rule. |
 
 ## Changed tests
 
@@ -16,7 +16,7 @@ its earlier form. Searches covered the whole tree; only the largest classes and 
 | --- | --- |
 | `ElectionTest.yieldsWhenStateMachineIsStuck` | Yes. It is unchanged and passes again. A new test holds the longer limit. |
 | `TradingDayTest.closesDayOnSchedule`, with the close 15 s after the restart instead of 4 s | Yes. The margin is set-up: the schedule must be committed before its close. The assertion and its 60 s timeout are the same. `LeaderTasksTest` holds the exact time of the close. |
-| The simulation's HeartBtInt, at most 5 s instead of 30 s | No. A short heartbeat could hide a session that hangs until a timeout. The simulator now retransmits, one seed in five uses 30 s, and 1,200 seeds pass; see [simulation.md](simulation.md). |
+| The simulation's HeartBtInt, at most 5 s instead of 30 s | No. A short heartbeat could hide a session that hangs until a timeout. The simulator now retransmits, one seed in five uses 30 s, and 1,200 seeds pass; see [simulation.md](../decisions/simulation.md). |
 
 ## Fixed
 

@@ -42,7 +42,7 @@ collectors took 3.9 cores in that second. A gateway now collects, and reserves t
 ## What remains
 
 The cluster is ready after 10 s, and a gateway peaks at 505 MB or less. The warm-ups' own threads take most of that, since they run three matchers in unoptimized code.
-Ready after 4 s means ready without a warm-up, which cost [354,424 rejects](gateway-speed.md#a-cold-start).
+Ready after 4 s means ready without a warm-up, which cost [354,424 rejects](../measurements/gateway-speed.md#a-cold-start).
 
 | not built | reason |
 | --- | --- |

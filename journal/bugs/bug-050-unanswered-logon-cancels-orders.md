@@ -9,7 +9,7 @@ order was cancelled 12 s into the 90 s.
 **Cause.** The Logon committed after the stall and ended the move. The gateway then closed the unused epoch like any
 connection.
 
-**Fix.** A Logon now has [three steps](../docs/sequence-numbers.md#the-steps-of-a-logon): a check that changes nothing, a
+**Fix.** A Logon now has [three steps](../../docs/sequence-numbers.md#the-steps-of-a-logon): a check that changes nothing, a
 provisional opening, and a resolution in the gateway's record stream. The move ends and a reset completes only if the
 resolution is "answered".
 

@@ -5,7 +5,7 @@ Found by a model that read the journal and the documented limits.
 **How it showed.** A gateway's directory was copied in an outage, and put back after the gateway had sent up to 34=8. The Logon
 reply had 34=6.
 
-**Cause.** Every disk was then [as after an ordinary crash](sequence-numbers.md#what-no-mark-can-detect). A skip was no
+**Cause.** Every disk was then [as after an ordinary crash](../decisions/sequence-numbers.md#what-no-mark-can-detect). A skip was no
 answer, because a report may have been sent without a record, and would have repeated.
 
 **Fix.** The gateway now removes that doubt. After 250 ms without a leader, or 1 s without a commit, each session records the

@@ -26,7 +26,7 @@ It allowed 100 ms for replacing a leader whose writes take 15 ms longer, on one 
 | 25 ms | 40 of 40 | 42 to 44 ms |
 
 A write of 15 ms exceeds the margin for less than the 5 ms that a handover waits. It counts once three of five samples, at least 50 ms apart, are slow.
-That slow median is deliberate: [a faster rule caused useless handovers](handover-rule.md). The promise is 1 s and the benchmark's target 300 ms, so
+That slow median is deliberate: [a faster rule caused useless handovers](../decisions/handover-rule.md). The promise is 1 s and the benchmark's target 300 ms, so
 the test's limit was wrong, and so was the manual's "about 100 ms". The test now runs both latencies on 40 seeds, with limits of 200 and 100 ms.
 
 ## `RecordsTest.auditsRetiredDropCopy`
@@ -44,7 +44,7 @@ another, like those of the other classes that inject faults.
 It failed in one of five runs, because an order was refused with 380=0 instead of 150=8. The restriction begins at any point of a batch of 20,000 status
 requests. If 10,000 of them follow it, their answers use up the firm's reserve, and the next order's refusal is not stored. The test now
 sends an order after every 500 of them, which fit in the smallest reserve, and requires 150=8. A first change accepted either refusal, and
-[failed its review](test-change-reviews.md#changes-after-2ee9992b).
+[failed its review](../reviews/test-change-reviews.md#changes-after-2ee9992b).
 
 It then timed out once at a load average of 100. The flood ran inside the fixture's wait of 60 s, and its 335,000 status requests now take 1,340 round
 trips instead of 34. The flood is bounded by a count instead, like the class's order flood. Each response keeps its timeout.

@@ -20,7 +20,7 @@ the choice; it did not make it.
 
 ## Measured
 
-An echo service with no FIX and no matching ([method](../benchmarks/README.md)): five replicas on one otherwise idle
+An echo service with no FIX and no matching ([method](../../benchmarks/README.md)): five replicas on one otherwise idle
 32-core AMD EPYC virtual machine, one disk, fsync on, 150,000 requests/s of 64 bytes. The engines ran in turn. Each cell
 is the median and range of six runs, three each at 229a4c1 and 9970007, whose log code is identical. Times in ms.
 

@@ -2,7 +2,7 @@
 
 Found by a model that read the project's history.
 
-**How it showed.** Without a warm-up, a start at peak flow had [354,424 rejects](gateway-speed.md). A restarted gateway on one
+**How it showed.** Without a warm-up, a start at peak flow had [354,424 rejects](../measurements/gateway-speed.md). A restarted gateway on one
 busy core answered 100,000 orders of 200 sessions with 5,587 notices and 27 rejects. Of 300,000 it refused 66,300
 and finished after 3.6 s; with the fix it accepted all in 2.9 s.
 

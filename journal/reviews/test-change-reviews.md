@@ -10,19 +10,19 @@ A fourth read [the third's own changes, and the last ones](#the-narrowed-checker
 
 | change | why |
 | --- | --- |
-| [A just-formatted disk](bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, and acdc40e3 has since fixed the bug. |
-| [Refusals at the storage limit](bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed: its test requires that valid cancels apply after the invalid ones, also through an outage. Its product code was not reviewed. |
+| [A just-formatted disk](../bugs/bug-022-one-old-disk.md) cannot be fixed | The two histories are indistinguishable, but only if a new cluster starts with a bare majority, which the interface does not require. It is a trade-off against availability, and acdc40e3 has since fixed the bug. |
+| [Refusals at the storage limit](../bugs/bug-033-refusals-fill-the-disks.md) | Right for the ClOrdIDs of refused replaces. It does not cover 380=0 for a valid cancel after 2,000 invalid ones: one cancel per live order is bounded, and "a cancel is never given up on". 55af50b8 followed: its test requires that valid cancels apply after the invalid ones, also through an outage. Its product code was not reviewed. |
 | `version4AgreesWithReferenceModel` | Less strict: under the version that runs, requests with only an OrderID and the gateways' refusals are not compared with the model. They are since d44ca140, which skips only requests with an empty ClOrdID. |
-| [Cancel-on-disconnect after an outage](bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
+| [Cancel-on-disconnect after an outage](../bugs/bug-108-gateway-lost-in-an-outage.md) cannot be earlier | Holding requests for 0.5 s would do it, so this is a trade-off too. |
 | A wrong notice for a duplicate, and none for an order that is still loading | Their entries name designs that were not built. The proofs hold only for a missed close and for evicted orders. |
-| `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. It has since been removed, and the seeds of CI pass. |
+| `ClOrdIdChains.mayBeReused` | Narrower than the exception that it replaced, but not allowed: "A ClOrdID belongs to its session for the trading day". It was kept for [a bug](../bugs/bug-held-clordid-after-missed-close.md) that is now fixed. Its comment now cites a gateway's wrong clock, but the code requires neither a wrong clock nor a missed close: any earlier close excuses the reuse, once the order has ended, of a ClOrdID whose cancel or cancel reject came on a later connection. So seeds would miss that bug's return, which only scenario tests guard. The wrong-clock case is not among the known issues. It has since been removed, and the seeds of CI pass. |
 | The adapted reproduction of a refused unsubscription, as evidence of the fix | Less strict: one reject with any 380 other than 4 passes it, whatever its text and whatever follows. `LateRequestScenarioTest.saysThatATransmittedUnsubscriptionMayStillTakeEffect` does assert both codes and the text of 380=0. |
 
 ## Accepted
 
 | change | why |
 | --- | --- |
-| [Gap-filled answers](bug-107-unstored-answers-gap-filled.md) and the [fair share](bug-106-slowly-read-session-is-late.md) | Right for unbounded input. The thresholds are a policy: neither proof shows that they must be this low. |
+| [Gap-filled answers](../bugs/bug-107-unstored-answers-gap-filled.md) and the [fair share](../bugs/bug-106-slowly-read-session-is-late.md) | Right for unbounded input. The thresholds are a policy: neither proof shows that they must be this low. |
 | A restored gateway image | Right, since an intact disk must give exact numbers. |
 | An interrupted Logon | Right: a commit and a socket write cannot be atomic. |
 | Failed Logons after a scheduled reset | Right with one more premise: the gateway may have seen Logons 1 and 2, but an unanswered Logon "changes nothing". |
@@ -38,10 +38,10 @@ A fourth read [the third's own changes, and the last ones](#the-narrowed-checker
 | 380=0 for a transmitted subscription | Allowed: "a request that a matcher may have seen cannot truthfully be refused". |
 | `confirm-disks` before a first start with a bare majority | Allowed: `local up` "Starts every node of `DIR/cluster.toml` that is not running", and no sentence promises a first start with fewer. `ReformatScenarioTest` changes only its set-up. `RecoveryGateTest` also asserts the wait and its reason, and its expected failure became a check that no leader is elected. The changelog has the new step. |
 | A reproduction that waits for cluster version 3 or later | Set-up only: an upgrade now activates 4 directly. |
-| `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. It has [since been replaced](strict-checks.md#drains-and-retirements). |
+| `GatewayFaults.mayDeferCancels` | Allowed: "After the Logout of a drain or a move, cancel-on-disconnect fires when the reconnect timeout passes without a Logon, and not before." Stricter than before, when these seeds had no cancel-on-disconnect, and false in real runs. It is wider than that sentence: a move excuses every session's current connection at every gateway, however and whenever it ends. Seeds check neither that the deferred cancel fires nor that it waits. It has [since been replaced](../decisions/strict-checks.md#drains-and-retirements). |
 | `repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss`, in place of an expected failure | Less strict, and allowed: "Only after such a move, after a gateway lost its disk, or across a sequence reset can a report repeat under a new sequence number. It then carries PossResend(97)=Y and its original ExecID". "A reset waives only the resend of reports already written" limits what may be dropped. The check of 97=Y stays, and the fill's ExecID and a crash are new. The repeats were reclassified, not fixed. |
 | `RENUMBERED_END_RUN` leaves `state-layouts.txt` | No released format changes: e4be452, fbf729a and 0fc5799f lack the region `sequence-runs.notices`. |
-| [A pending status before version 4](bug-086-audit-pending-status.md) cannot be restored | Right once only the archive has the day, given the entry's premise that it does not record the connection, which was not checked. While the day is retained the matchers still have the status, so for that time a fix is unbuilt, not impossible. |
+| [A pending status before version 4](../bugs/bug-086-audit-pending-status.md) cannot be restored | Right once only the archive has the day, given the entry's premise that it does not record the connection, which was not checked. While the day is retained the matchers still have the status, so for that time a fix is unbuilt, not impossible. |
 
 ## Changes after 58902170
 
@@ -54,31 +54,31 @@ These were read, and not run for the review.
 | An IOC order in place of a gauge in `GatewayLossScenarioTest`; `ScriptedClient`'s timer | Accepted: it asserts the promise itself, and the timer is set-up. |
 | No Logout of a drain during an outage | Accepted: stricter, and "Sessions stay logged on, during the outage". |
 | `ChecksumGuardTest` and the matcher's `StorageBudgetTest` name cluster version 2 | Accepted: no assertion changed. The budget test therefore says nothing about the version that runs. |
-| [`audit --date` fails where it cannot know a fill's status](bug-086-audit-pending-status.md) | Accepted, given that the archive does not record the connection. The printed line can still differ from the message, and the command says which. |
+| [`audit --date` fails where it cannot know a fill's status](../bugs/bug-086-audit-pending-status.md) | Accepted, given that the archive does not record the connection. The printed line can still differ from the message, and the command says which. |
 | A forced recovery stops the gateways, and their records count as lost | Accepted: the procedure empties those disks, and held cancels must still survive in the seeds. `DataLossScenarioTest` now compares the ExecIDs themselves, which is stricter. |
 | A skipped lease after a gateway stops in an outage | Accepted: the interface asks only for a Logon "numbered above everything sent before". It gives up the manual's exact numbering there. The exception is too wide, since the fault of one follower suffices. It was also too narrow for seed 5000498, whose outage outlasted its faults. |
 | `BrokerSession.isKeepAlive` | Accepted: such a SequenceReset changes nothing. No check notices one that is sent without a stall. |
 | One more repeat with 97=Y in `SequenceResetScenarioTest` | Accepted: it is across a reset, and asserted. |
 | 200 ms for writes of 15 ms in `ElectionTest` | Accepted, though looser: the old limit held for 18 of 40 seeds and is no promise. The manual's figure was corrected, not met. |
-| [An image from the start of an outage](bug-068-restored-gateway-image.md) cannot be detected | Accepted, as long as a crash with a healthy cluster must repeat no report. |
+| [An image from the start of an outage](../bugs/bug-068-restored-gateway-image.md) cannot be detected | Accepted, as long as a crash with a healthy cluster must repeat no report. |
 | `OutageImageScenarioTest` in place of `dropsALateCopyWhoseNoticeTheIntactJournalLacks` | Accepted: such a cancel "may be overtaken". A gap-filled cancel without a notice can now execute after a status answer showed its order as open. |
-| What `audit` cannot know [after a lost disk](bug-audit-omits-responses-after-takeover.md), and [a joined day without an expiry](bug-078-first-export-after-upgrade.md) | Accepted. |
-| [Numbers that a crashed gateway did not resend](bug-087-archived-audit-number.md) | Accepted only for the batch that was being written. The rest is unbuilt, as the entry says. |
-| [A reset stands if its gateway is lost](bug-logon-interrupted-after-acceptance.md) | Accepted. |
+| What `audit` cannot know [after a lost disk](../bugs/bug-audit-omits-responses-after-takeover.md), and [a joined day without an expiry](../bugs/bug-078-first-export-after-upgrade.md) | Accepted. |
+| [Numbers that a crashed gateway did not resend](../bugs/bug-087-archived-audit-number.md) | Accepted only for the batch that was being written. The rest is unbuilt, as the entry says. |
+| [A reset stands if its gateway is lost](../bugs/bug-logon-interrupted-after-acceptance.md) | Accepted. |
 | The other connection must close before the reply (same entry) | Not accepted as a proof. It assumes that a move from a reachable gateway skips no lease, which the interface does not require. It is a trade-off. |
-| [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password and a lost disk. Not for a restart: the gateway could journal the attempt, so that fix is unbuilt. |
+| [Failed Logons after a scheduled reset](../bugs/bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password and a lost disk. Not for a restart: the gateway could journal the attempt, so that fix is unbuilt. |
 
 ## The narrowed checkers and the last changes
 
 This review read the checkers' diff since 58902170, and each part of a test's diff that removes a line. It ran nothing.
-The first four exceptions are no wider than at 58902170. Those that it did not accept have [since been narrowed](strict-checks.md#exceptions-that-a-review-rejected).
+The first four exceptions are no wider than at 58902170. Those that it did not accept have [since been narrowed](../decisions/strict-checks.md#exceptions-that-a-review-rejected).
 
 | change | verdict |
 | --- | --- |
 | `Disconnects.mayLoseGateway` after a drain's Logout | Not accepted: the cancel fires after the timeout "and not before". In a run with any paused or cut-off gateway, any fault of the session's gateway during the connection excuses an early cancel. `DrainCrashScenarioTest` holds the crash. |
 | `Disconnects` lets a failed Logon fire cancel-on-disconnect | Accepted where a fault can have lost the reply. Not accepted where the gateway was only cut off from a matcher: a Logon "closed unanswered, changes nothing". Only scenario tests hold that case. |
-| `mayLackLeader` excuses a late cancel after a drain, and a refused ClOrdID that leads nowhere | Accepted without a majority. Not accepted for the fault of one follower, which suffices: the ClOrdID is excused only if "the only record of that refusal is on a node that is down or cut off". Seeds [do not notice](strict-checks.md#drains-and-retirements) a timeout of 90 s in place of 1 s. |
-| Liveness may need `confirm-disks` (exception 17) | Not allowed by "once a majority is back". It is the price of surviving an old disk, and one of the [limits by design](weaker-limits.md). |
+| `mayLackLeader` excuses a late cancel after a drain, and a refused ClOrdID that leads nowhere | Accepted without a majority. Not accepted for the fault of one follower, which suffices: the ClOrdID is excused only if "the only record of that refusal is on a node that is down or cut off". Seeds [do not notice](../decisions/strict-checks.md#drains-and-retirements) a timeout of 90 s in place of 1 s. |
+| Liveness may need `confirm-disks` (exception 17) | Not allowed by "once a majority is back". It is the price of surviving an old disk, and one of the [limits by design](../bugs/weaker-limits.md). |
 | A real run accepts either result after a drain's Logout | Accepted: the cancel "fires when the reconnect timeout passes without a Logon, and not before", and a broker does not know that timeout. The old check contradicted this. |
 | A Logon that the broker gave up needs no cancel | Accepted: it may have been "closed unanswered". The connection before it must still fire. |
 | Brokers stop failing back after the load; a retired machine's connections are reset | Accepted: both come after the faults, in seeds that had no retirement before, and no assertion or timeout changed. Only a third of the eligible seeds now retire a gateway. No seed shows that a broker which keeps failing back finishes a long resend. |
@@ -90,9 +90,9 @@ The first four exceptions are no wider than at 58902170. Those that it did not a
 | A late copy is applied after a journal that ends in an outage | Accepted: "It still cancels the order that it named". The old test's case, a cancel whose notice never left, can now be applied after a status answer that showed the order open. |
 | An unanswered Logon first in `LateReportScenarioTest` | Accepted: set-up for a narrower limit, with the same checks. |
 | 10,000 orders in the test of a restricted firm's cancel fields; two sweeps in `FairnessScenarioTest` | Accepted: the smaller cases are now ordinary checks, and the larger ones show what remains. |
-| [A joined archive file](bug-078-first-export-after-upgrade.md) whose close expired nothing cannot be recognized | Accepted. |
-| [`audit` cannot know whether a number went out](bug-087-archived-audit-number.md) | Accepted for a crash at the write, and for a sealed day as long as its file never changes. Not for the test's own case, in which the broker asked for nothing: a record before each resend would decide it, so that fix is unbuilt. |
-| [`audit` cannot know a lost gateway's last messages](bug-audit-omits-responses-after-takeover.md) | Accepted for reports, and for a gateway that reached no node. In the test, the backup is reachable and stores the cancel, so it could store the notice and the reject too. That fix is unbuilt. |
+| [A joined archive file](../bugs/bug-078-first-export-after-upgrade.md) whose close expired nothing cannot be recognized | Accepted. |
+| [`audit` cannot know whether a number went out](../bugs/bug-087-archived-audit-number.md) | Accepted for a crash at the write, and for a sealed day as long as its file never changes. Not for the test's own case, in which the broker asked for nothing: a record before each resend would decide it, so that fix is unbuilt. |
+| [`audit` cannot know a lost gateway's last messages](../bugs/bug-audit-omits-responses-after-takeover.md) | Accepted for reports, and for a gateway that reached no node. In the test, the backup is reachable and stores the cancel, so it could store the notice and the reject too. That fix is unbuilt. |
 | A gap-filled request without a notice may be overtaken at the same gateway | Accepted for "a cancel whose only copies were unreachable". Not accepted as written: it asks whether the gateway was faulty, and not whether the copies were unreachable, so seeds would miss a Logon that overtakes a reachable copy of such a request. |
 | The 380=4 of a mass status request may follow later answers | Not accepted: no sentence allows it, although the interface does not describe mass status at all. It was unchecked at 58902170 too, and the guarantees now state it. |
 | `DiskDamage` restores fewer gateway images | Accepted only as a correction of the exclusion of a known issue. The interface allows a start on "current, old or nothing", so the failure of seed 16000366 is the product's. That seed was not traced for this review. |
@@ -104,7 +104,7 @@ The first four exceptions are no wider than at 58902170. Those that it did not a
 ## Changes after dc781cc6
 
 A fifth model, which wrote none of these changes, read each diff of a test or checker up to 2411572b that removes a line,
-and that of `DamageScenarioTest`. It ran only [new seeds](simulation.md#the-failing-seeds-of-c8186298).
+and that of `DamageScenarioTest`. It ran only [new seeds](../decisions/simulation.md#the-failing-seeds-of-c8186298).
 
 | change | verdict |
 | --- | --- |
@@ -127,21 +127,21 @@ and that of `DamageScenarioTest`. It ran only [new seeds](simulation.md#the-fail
 
 | proof | verdict |
 | --- | --- |
-| Bugs [19](bug-019-reset-drops-unwritten-notices.md) and [21](bug-021-history-lost-with-disks.md) | They are fixed, and claim no impossibility. |
-| [A held cancel without a copy](bug-020-held-cancel-without-a-copy.md) | Accepted. Tag 789 does not tell the runs apart either, since a Heartbeat could have taken the notice's number. |
-| [A just-formatted disk](bug-022-one-old-disk.md) | Accepted: it now states its premise, which the fix removes. |
-| [A joined archive file](bug-078-first-export-after-upgrade.md) | Accepted for a reader that has only the file and the current state. |
-| [A number that may not have gone out](bug-087-archived-audit-number.md), and [a lost gateway's responses](bug-audit-omits-responses-after-takeover.md) | As in the previous review: right for a crash at the write, a sealed file and an isolated gateway. The fixes for their tests' own cases are unbuilt, as the entries say. |
-| [No new Heartbeat while every disk stalls](bug-031-slow-disks-stop-heartbeats.md) | Accepted as proof that either the Heartbeat or the report must wait. Choosing the Heartbeat is a trade-off against latency. |
-| [A restore that keeps the creation time](bug-068-restored-gateway-image.md) | Accepted for a block device. Not for a restore into the existing file, which alters its change time, so not "every bit" is equal. |
-| [Takeovers exhaust MsgSeqNum](bug-109-takeover-skips-lease.md) | Accepted for some count. That it is as low as 429 follows from a setting. |
-| [A gateway dies just before a drain's Logout](bug-drain-logout-precedes-its-timeout.md) | Accepted. |
-| [The other connection must close](bug-logon-interrupted-after-acceptance.md) | Accepted: the new argument no longer assumes that no lease is skipped. |
-| [Failed Logons after a scheduled reset](bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password, and for a Logon that its gateway could not journal. It does not cover a later restart. |
+| Bugs [19](../bugs/bug-019-reset-drops-unwritten-notices.md) and [21](../bugs/bug-021-history-lost-with-disks.md) | They are fixed, and claim no impossibility. |
+| [A held cancel without a copy](../bugs/bug-020-held-cancel-without-a-copy.md) | Accepted. Tag 789 does not tell the runs apart either, since a Heartbeat could have taken the notice's number. |
+| [A just-formatted disk](../bugs/bug-022-one-old-disk.md) | Accepted: it now states its premise, which the fix removes. |
+| [A joined archive file](../bugs/bug-078-first-export-after-upgrade.md) | Accepted for a reader that has only the file and the current state. |
+| [A number that may not have gone out](../bugs/bug-087-archived-audit-number.md), and [a lost gateway's responses](../bugs/bug-audit-omits-responses-after-takeover.md) | As in the previous review: right for a crash at the write, a sealed file and an isolated gateway. The fixes for their tests' own cases are unbuilt, as the entries say. |
+| [No new Heartbeat while every disk stalls](../bugs/bug-031-slow-disks-stop-heartbeats.md) | Accepted as proof that either the Heartbeat or the report must wait. Choosing the Heartbeat is a trade-off against latency. |
+| [A restore that keeps the creation time](../bugs/bug-068-restored-gateway-image.md) | Accepted for a block device. Not for a restore into the existing file, which alters its change time, so not "every bit" is equal. |
+| [Takeovers exhaust MsgSeqNum](../bugs/bug-109-takeover-skips-lease.md) | Accepted for some count. That it is as low as 429 follows from a setting. |
+| [A gateway dies just before a drain's Logout](../bugs/bug-drain-logout-precedes-its-timeout.md) | Accepted. |
+| [The other connection must close](../bugs/bug-logon-interrupted-after-acceptance.md) | Accepted: the new argument no longer assumes that no lease is skipped. |
+| [Failed Logons after a scheduled reset](../bugs/bug-reset-refused-after-failed-logons.md) | Accepted for a wrong password, and for a Logon that its gateway could not journal. It does not cover a later restart. |
 
 ### The 12 changes and 19 exceptions
 
-The same model compared [their list](strict-checks.md) with the interface. It also searched the code for changes 2, 3, 5 to 8, 10 and 12,
+The same model compared [their list](../decisions/strict-checks.md) with the interface. It also searched the code for changes 2, 3, 5 to 8, 10 and 12,
 and for exceptions 1 to 4, 6 to 8, 11 and 13 to 18, and found what the list says. These were neither undone nor allowed by the interface, and are [now settled](#the-last-seven-items):
 
 | item | what remains |

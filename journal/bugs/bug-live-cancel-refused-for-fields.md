@@ -1,6 +1,6 @@
 # At the storage limit, a live order's cancel was refused for its fields
 
-Found by a model that reviewed [the changes of tests](test-change-reviews.md). The fix 8c7e4602 had caused it.
+Found by a model that reviewed [the changes of tests](../reviews/test-change-reviews.md). The fix 8c7e4602 had caused it.
 
 **How it showed.** From 85% of a budget, a restricted firm's cancel with over 32 bytes of routing and regulatory fields got 380=0
 once the firm had used up a shared reserve. If the cancel was a resend, an unreachable held copy could still cancel the order.
@@ -33,6 +33,6 @@ reported with them. The usage stayed at or below 72%, and the files ended at 211
 **Cost.** Disk budget. With 2 million resting orders, a real matcher's usage was 1.84 GB on a budget of 75 GB, whose 4% hold the whole reserve.
 Beyond those 4%, an order takes about 2.2 KB instead of 0.9 KB, so 1 GB holds 450,000 instead of 1.1 million.
 2 million resting orders add 1.0 GB to the usage on the recommended 40 GB, and 1.9 GB on 16 GB. By that
-arithmetic, a [long day](snapshot-compression.md) on 16 GB ends at 93% instead of 81%, so its heavier firms are refused. That day was not rerun.
+arithmetic, a [long day](../decisions/snapshot-compression.md) on 16 GB ends at 93% instead of 81%, so its heavier firms are refused. That day was not rerun.
 
 A [later change](bug-reserve-restricts-light-firm.md) counts less of the reserve as usage.

@@ -46,9 +46,9 @@ simulator's link delays and failed `stat`. Its simulated `hasFile` returns false
 
 - fbf729a has no `OutageImpact`, which the outage test asserts on. Its copy ran the same scenario with that release's
   request mix, and read the gateway's reject counter every 250 ms instead. It has one gateway and no CPU cost, so the
-  target at the venue's size is left to [`bench outage`](outage-recovery.md).
+  target at the venue's size is left to [`bench outage`](../decisions/outage-recovery.md).
 - `NodeLoggingTest` is skipped unless the modules are jars, so `mvn test` does not run it.
-- `BulkRequestTest` came later, from the author of the [cost model](cost-model.md).
+- `BulkRequestTest` came later, from the author of the [cost model](../decisions/cost-model.md).
 
 ## Tests that changed with the fixes
 

@@ -38,7 +38,7 @@ Models that tested or read the system left these leads without running them. The
 | Translated error texts, a late compression library, unsynced renames | Already fixed: [texts](bug-translated-error-texts.md), [library](bug-late-compression-library.md) and [renames](bug-unsynced-configuration-rename.md). | Their journal files |
 | An IPv6 address stops nodes; a segment is closed unsynced | Already fixed: [the first](bug-ipv6-address-stops-node.md) and [the second](bug-segment-closed-unsynced.md). | Cluster |
 | A second close within 1 s puts 34=0 into the audit, or the expiries under the next date | Not reproduced within one date. After two closes 33 ms apart, the audit had all 30,000 expiries with their true numbers, and the export all rows. Closes on two dates were not tried. | Cluster |
-| An invalid message in a drain drops the orders behind it; a resend from just before an outage waits; a held ClOrdID occupies the next day | [Tried](held-cancels.md#leads-that-were-tried). | That file |
+| An invalid message in a drain drops the orders behind it; a resend from just before an outage waits; a held ClOrdID occupies the next day | [Tried](../decisions/held-cancels.md#leads-that-were-tried). | That file |
 | A restricted firm's resent order is refused; a replace's fields and a cancel's report escape the budget | Already fixed: [the first](bug-repeat-refused-at-storage-limit.md), [the second](bug-replace-fields-charged-to-others.md) and [the third](bug-cancels-exceed-their-reserve.md). | Their tests |
 | An unstored answer or a mass status from before a reset answers later requests | Already fixed: [the first](bug-056-unstored-answers-dropped.md) and [the second](bug-mass-status-from-before-a-reset.md). | Reading |
 | An old backlog gets a SendingTime Logout; requests behind a gap get no response | Already fixed: [the first](bug-sending-time-after-back-pressure.md) and [the second](bug-requests-behind-gap-unanswered.md). | Their journal files |

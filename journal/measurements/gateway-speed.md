@@ -69,7 +69,7 @@ both with a lagging generator:
 The warm-up runs on simulated sockets, so the code of real ones is probably what remains cold. A gateway's peak resident
 memory was 555 MB after a warm-up and an outage, and 471 MB with neither.
 
-With the [shared warm-up](warm-up.md) and the [core sets](thread-placement.md), one valid run was ready after 10.4 s and had no
+With the [shared warm-up](../decisions/warm-up.md) and the [core sets](../decisions/thread-placement.md), one valid run was ready after 10.4 s and had no
 reject. Its first second had a p99 of 36 ms, and the next seven 3.5 to 4.9. All long waits were in the first 300 ms. The threads
 get their cores only after a sample of 250 ms, which is the likely cause and was not tested.
 

@@ -55,7 +55,7 @@ Separate runs cannot resolve a few milliseconds, so one run of 73 pauses switche
 | After 5 ms of silence, it also gets its reports from a follower | 97 | 71 | 42 | 50 |
 | It resubmits in 3 slices instead of 10 | 92 | 67 | 45 | 43 |
 | The timeout is 1.0 times the jitter instead of 1.5 | 76 | 74 | 38 | 44 |
-| No [link compression](link-compression.md) | 78 | 57 | 40 | 45 |
+| No [link compression](../decisions/link-compression.md) | 78 | 57 | 40 | 45 |
 | Batch and entry intervals twice as long | 86 | 65 | 47 | 58 |
 
 None gained. The first two are `experiments/late-leader-hedge.patch`, with the system properties `holdfast.mirror` and

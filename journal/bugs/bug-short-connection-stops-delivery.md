@@ -15,4 +15,4 @@ never seen the reply.
 `repeatsReportsWithPossResendAndOriginalExecIdAtAResetSoonAfterAConnectionLoss` covers an earlier reset.
 
 **Cost.** A reset within those five minutes still repeats the reports since the gap, with 97=Y and their original ExecIDs.
-The [FIX specification](../docs/fix-spec.md) allows that across a reset, so it is not a known issue.
+The [FIX specification](../../docs/fix-spec.md) allows that across a reset, so it is not a known issue.

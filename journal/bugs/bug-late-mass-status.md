@@ -1,6 +1,6 @@
 # A committed mass status got no response within 2 s
 
-Found by a model that [made the checks strict](strict-checks.md).
+Found by a model that [made the checks strict](../decisions/strict-checks.md).
 
 **How it showed.** In seed 20000463, a slow link delayed the reports and then the only matcher died. The requests around the
 mass status got their notices, and it had nothing after 2.4 s. On real processes, none of 1,000 queued requests got a response

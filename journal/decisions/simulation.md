@@ -166,7 +166,7 @@ No sentence covers these. Each limits the faults under which a promise can hold.
 | --- | --- | --- | --- |
 | A gap-filled request with a notice has no outcome | Its gateway lost its disk, and so did every node that had to have a copy | No record of it exists. | |
 | A gateway's restart counts as a lost disk | Its disk was full, hung or failing, and it has not had a leader and a working disk for 2 s since | It goes on without its journal. | |
-| No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. [Since removed](test-change-reviews.md#the-last-seven-items). | 15146 |
+| No old image is restored on a gateway | It is in that same state | It has sent more than any mark records, like the image that was always excluded. [Since removed](../reviews/test-change-reviews.md#the-last-seven-items). | 15146 |
 | A response takes over 2 s | The gateway's disk hangs, or all its writes fail while it has no majority | A restart would reuse the numbers of anything that it sent. | |
 | Received messages are gap-filled, and the numbering of a session with a lease of events is not checked | The retention is 0, and the operator closed the day twice | They were reclaimed. [Undelivered ones are not](sequence-numbers.md#undelivered-local-messages). | 172 |
 | The scheduled close does not happen | The operator closed the day | That replaces an overdue close. | 3717 |
@@ -300,13 +300,13 @@ The product changed between these runs, so no commit has passed 20,000 new seeds
 
 | seed | fault of | cause |
 | --- | --- | --- |
-| 21100661, 4800246 | Product, fixed | After a forced recovery, a journaled record or cancel raised the inbound number past requests [whose rejects were dropped](bug-journal-of-lost-history-waives-fills.md). |
-| 22001077 | Product, fixed | [A crash after a drain's Logout](bug-crash-after-drain-logout.md). |
-| 27000639 | Product, fixed | [Slow links counted as slow clocks](bug-delay-counts-as-slow-clock.md). |
+| 21100661, 4800246 | Product, fixed | After a forced recovery, a journaled record or cancel raised the inbound number past requests [whose rejects were dropped](../bugs/bug-journal-of-lost-history-waives-fills.md). |
+| 22001077 | Product, fixed | [A crash after a drain's Logout](../bugs/bug-crash-after-drain-logout.md). |
+| 27000639 | Product, fixed | [Slow links counted as slow clocks](../bugs/bug-delay-counts-as-slow-clock.md). |
 | 4301879, 4303919 | Product, fixed | Exceptions 6 and 7 of the [strict checks](strict-checks.md#exceptions). |
-| 4500137 | Product, open | [Repeated stalls block a handover](bug-flapping-member-blocks-handover.md). |
+| 4500137 | Product, open | [Repeated stalls block a handover](../bugs/bug-flapping-member-blocks-handover.md). |
 | 1004000097 | Product, fixed | While a gateway reloaded aliases, a cancel of a refused order got no notice. |
-| 29001064 | Product | An [image from an outage](bug-068-restored-gateway-image.md) lacked the outage's end, so reports repeated without 97=Y. |
+| 29001064 | Product | An [image from an outage](../bugs/bug-068-restored-gateway-image.md) lacked the outage's end, so reports repeated without 97=Y. |
 | 24000558 | Not traced | A gateway stopped for another process's epoch, as it did at a forced recovery in 20000018. The simulated operator now restarts it, and the seed passes. |
 | 16000366 | Known issue, which the schedule now avoids | It took a journal mark for committed, and so restored the image that is a known issue. |
 | 23000157 | Schedule, fixed | A retired machine stayed off. |
@@ -321,13 +321,13 @@ their fixes; the others are read from the traces.
 
 | seed | fault of | cause |
 | --- | --- | --- |
-| 3030000659 | Product, fixed | [The log reader trusted a second read](bug-log-reader-trusts-second-read.md). |
-| 30000800, 3030001119 | Product, known issue | Cancels that name pending or refused requests [got no notice](bug-066-notice-of-another-order.md), as during the load of a session's orders. Their Logons were 0.4 s before an outage, or on a starved link. A print in the gateway confirmed it for the first: the load's last page took 10 s. `respondsToTheCancelOfARefusedReplaceDuringTheLoad` is the expected failure. |
-| 3030004820 | Product, fixed | [The gateway ignored the day's start](bug-clock-step-hides-finished-order.md) of a leader that granted no window. |
-| 3030005057 | Product, open | [A leader with 9% of a CPU stayed](bug-window-limited-leader-stays.md) while requests queued for the window. |
-| 3030001477 | Checker, fixed | With its disk hung and no majority, a gateway sent a [duplicate in place of a Heartbeat](bug-031-slow-disks-stop-heartbeats.md), and then lost its journal. The checker took any reject with 43=Y for committed, and so forbade the gap fill that the interface allows for one "that was never committed". An unrequested duplicate of the previous message no longer counts (`HeldRequestCheckTest`). |
+| 3030000659 | Product, fixed | [The log reader trusted a second read](../bugs/bug-log-reader-trusts-second-read.md). |
+| 30000800, 3030001119 | Product, known issue | Cancels that name pending or refused requests [got no notice](../bugs/bug-066-notice-of-another-order.md), as during the load of a session's orders. Their Logons were 0.4 s before an outage, or on a starved link. A print in the gateway confirmed it for the first: the load's last page took 10 s. `respondsToTheCancelOfARefusedReplaceDuringTheLoad` is the expected failure. |
+| 3030004820 | Product, fixed | [The gateway ignored the day's start](../bugs/bug-clock-step-hides-finished-order.md) of a leader that granted no window. |
+| 3030005057 | Product, open | [A leader with 9% of a CPU stayed](../bugs/bug-window-limited-leader-stays.md) while requests queued for the window. |
+| 3030001477 | Checker, fixed | With its disk hung and no majority, a gateway sent a [duplicate in place of a Heartbeat](../bugs/bug-031-slow-disks-stop-heartbeats.md), and then lost its journal. The checker took any reject with 43=Y for committed, and so forbade the gap fill that the interface allows for one "that was never committed". An unrequested duplicate of the previous message no longer counts (`HeldRequestCheckTest`). |
 | 3030001282 | Checker, fixed | The restarted matcher applied the copies of held cancels 0.2 s before their gateway had a leader again, so its lease of 256 stayed used and ran out. `LeaseUsage` took those outcomes as proof that the gateway's earlier records were committed. The outcome of a request with a notice no longer counts (`LeaseUsageTest`). The seed passes on c8186298 with only that change. |
-| 3030003303, 3030006298 | Product, fixed | The late responses to the audit's status requests [exhausted a lease of 256](bug-late-responses-exhaust-lease.md) with a healthy majority. They were late from overload. |
+| 3030003303, 3030006298 | Product, fixed | The late responses to the audit's status requests [exhausted a lease of 256](../bugs/bug-late-responses-exhaust-lease.md) with a healthy majority. They were late from overload. |
 
 ## The failing seeds of 73a93f98
 
@@ -335,9 +335,9 @@ Of 8,000 seeds from 4,040,000,000, four failed.
 
 | seed | fault of | cause |
 | --- | --- | --- |
-| 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](bug-slow-source-prolongs-download.md). |
+| 4040005510, 4040007245 | Product, fixed | [A slow source of a snapshot](../bugs/bug-slow-source-prolongs-download.md). |
 | 4040002683 | Checker, unchanged | Orders with 380=4 were resent at the backup and refused again with 150=8; none executed. A cap of 100 kbit/s ended at 3.2 s, but the simulator keeps the arrival times of queued packets: a print showed the gateway's uplink busy until 8.1 s. So its rejects were uncommitted at the Logon at 6.2 s, and a resent order "that the cluster never saw, is refused". The checker does not count a slowdown as a partition. It stays that strict, since this was one seed in 24,000. The seed passes on 65b6b370. |
-| 4040001948 | Product, known issue | [Overload by the audit's status requests](bug-overload-refuses-status-requests.md). |
+| 4040001948 | Product, known issue | [Overload by the audit's status requests](../bugs/bug-overload-refuses-status-requests.md). |
 
 ## The failing seeds of 31e1c55e
 
@@ -345,10 +345,10 @@ Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000
 
 | seed | fault of | cause |
 | --- | --- | --- |
-| 4050000422 | Product, fixed | A download that the seed paced at 1 MiB/s took four healthy sources for [slow](bug-slow-source-prolongs-download.md). The threshold now falls with the pace. |
-| 4050001178 | Product, known issue | [The same overload](bug-overload-refuses-status-requests.md) as in 4040001948. |
+| 4050000422 | Product, fixed | A download that the seed paced at 1 MiB/s took four healthy sources for [slow](../bugs/bug-slow-source-prolongs-download.md). The threshold now falls with the pace. |
+| 4050001178 | Product, known issue | [The same overload](../bugs/bug-overload-refuses-status-requests.md) as in 4040001948. |
 | 41000096 | Product, known issue | The storage budget restricted a firm, so a resend gap-filled its status answers. |
-| 41003732 | Product, known issue | [A clock step ended the reconnect timeout](bug-clock-step-ends-reconnect-timeout.md). |
+| 41003732 | Product, known issue | [A clock step ended the reconnect timeout](../bugs/bug-clock-step-ends-reconnect-timeout.md). |
 
 ## The failing seeds of b68e3de0
 
@@ -366,7 +366,7 @@ All three were traced on d6b8aaad. The first two also fail on 65b6b370. The thir
 | seed | fault of | cause |
 | --- | --- | --- |
 | 5020001616 | Product, known issue | A resend gap-filled a restricted firm's status answers, as in 5020000542. The matcher's disk had room again from 5.2 s, but the restriction lasted until 6.7 s. Prints showed why: a leader without restrictions announces its budget once a second, and the gateways linked just after the announcement at 5.7 s. Meanwhile the broker's resent requests used up its reserve, so 11 status answers were not stored. |
-| 5020001650 | Product, known issue | [A leader whose delay was below a raised margin stayed](bug-window-limited-leader-stays.md). The failure timeout was 50 ms, the window 4 KiB, and the delay 10 ms in each direction. From 1.3 s, the session's wait grew by 0.3 s a second, until it got pending notices at 4.7 s. The check named a follower's hung disk only because that was the last fault. With a failure timeout of 10 ms, the leader hands over at 1.4 s and the seed passes. |
+| 5020001650 | Product, known issue | [A leader whose delay was below a raised margin stayed](../bugs/bug-window-limited-leader-stays.md). The failure timeout was 50 ms, the window 4 KiB, and the delay 10 ms in each direction. From 1.3 s, the session's wait grew by 0.3 s a second, until it got pending notices at 4.7 s. The check named a follower's hung disk only because that was the last fault. With a failure timeout of 10 ms, the leader hands over at 1.4 s and the seed passes. |
 | 5040001376 | Checker, unchanged | Two held cancels got their outcomes after later requests. Their gateway restarted on an old disk, and the other gateway, which had their only copies, had no link to the leader at the Logon. That is the documented exception for unreachable copies. |
 
 In 5040001376, that other gateway had connected to the paused matcher, whose host then lost power for 3 ms. The gateway sends nothing while

@@ -1,7 +1,7 @@
 # The independent check
 
 Done by a model that had written none of the product, against the requirements, the interface and `docs/`. The promises
-are listed in [guarantees](../docs/guarantees.md).
+are listed in [guarantees](../../docs/guarantees.md).
 
 ## Method
 
@@ -34,12 +34,12 @@ No run on real processes lost, duplicated or reordered an order or a report.
 | The first start | No gateway started from an unpacked release archive. | A class from a moved ahead-of-time cache has no code source location. | `ClassLocator`. No automatic test unpacks the archive. |
 | Both checkers, in a lost majority | 808 of 19 million first responses were late; the worst that was examined took 2.07 s. | After 1.5 s without a leader the whole backlog became due at once, so the oldest requests waited behind newer ones for the journal. | The limit falls gradually, from 1.3 s. The worst in later outages was 1.60 s. |
 | Reading, after the next two rows | A committed request whose report was late got no response. | The gateway assumed that the report waits for its broker to read. | It sends the pending notice unless that session's output was paused. |
-| `chaos`, seed 5 | Responses after 2.02 to 2.35 s, in the preload, before any fault. It recurred in 2 of 17 runs on an otherwise idle 8-core machine, once after the fix above. | 8,192 orders in flight against nine cold JVMs that accept about 5,000 a second. So unrelated load was not the only cause. The orders waited 1 s unread in the sockets. | See [late responses](response-deadline.md). |
-| `holdfast check` | 107,026 responses took up to 6 s, after one gateway machine's sessions had moved to the next. | Not proven. In a repeat, that machine's gateways had short queues while its sockets to the brokers retransmitted, which points at the network. | None then. A [missing notice](response-deadline.md), found later, fits it too. |
+| `chaos`, seed 5 | Responses after 2.02 to 2.35 s, in the preload, before any fault. It recurred in 2 of 17 runs on an otherwise idle 8-core machine, once after the fix above. | 8,192 orders in flight against nine cold JVMs that accept about 5,000 a second. So unrelated load was not the only cause. The orders waited 1 s unread in the sockets. | See [late responses](../decisions/response-deadline.md). |
+| `holdfast check` | 107,026 responses took up to 6 s, after one gateway machine's sessions had moved to the next. | Not proven. In a repeat, that machine's gateways had short queues while its sockets to the brokers retransmitted, which points at the network. | None then. A [missing notice](../decisions/response-deadline.md), found later, fits it too. |
 | Simulation, seed 25369 | A corrupt report spread to all three matchers, which all discarded their data. | The simulation's observer did not forward `installSnapshot`, so it skipped the check that production does. | It forwards it. |
 | Simulation, seed 9563 | A takeover on an intact disk. | After a kill, the gateway registered a journal mark that was only in the page cache. A power loss then undid it. | It fsyncs the journal when it opens it. |
 | Simulation, seed 26783 | A pending notice without quantities, for an outage 1 s after the Logon. | Every other fetch of open orders went to a follower that heard nothing, and timed out. | A replica that timed out is skipped for 2 s. |
-| Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | The limit and the checker's allowance are gone: [pending notices](pending-notices.md). |
+| Simulation, seed 21297 | The same notice, for an outage 0.36 s after the Logon, which is within the stated limit. | The checker dates the outage by the last report's arrival, and a resend had held that report for 1 s. | The limit and the checker's allowance are gone: [pending notices](../decisions/pending-notices.md). |
 | Simulation, seed 42563 | A pending notice had 14=0, though a fill of 8 had been resent after the last Logon. | The fill came just before the Logon, and the open orders from a replica that had applied neither. | A replica serves open orders only once it has applied that Logon. The check on separate machines was not repeated after this fix. |
 | Simulation, seed 71810 | A session timed out after its gateway's machine had failed. | The load generator. The machine lost power 1.3 ms after it had received the broker's last request, so TCP had nothing to retransmit. The next write, a heartbeat, was due after 30 s, and the broker gave up after 20 s. | A broker also sends a heartbeat after half of its progress timeout. With that change alone, the seed reconnects and passes. |
 
@@ -72,7 +72,7 @@ forward jump of the leader's clock is undone, TransactTime stays ahead until rea
 | A drop copy's links are ignored | Sound. The body still identifies a repeat. |
 | Self-trade prevention spans a firm | Correct, but coarse: it excuses every unsolicited cancel in that firm. `MatchingPropertiesTest` covers the rule. |
 | A rejected status request may still be answered | Sound: a query changes nothing, and its answer is still compared with the model. |
-| A pending notice may lack quantities right after a Logon | Narrow, but it lowers the promise to match the product. Since [removed](pending-notices.md). |
+| A pending notice may lack quantities right after a Logon | Narrow, but it lowers the promise to match the product. Since [removed](../decisions/pending-notices.md). |
 
 It has three older blind spots: it does not time a request whose connection closes before the response, it allows 97=Y
 and any pending quantities for the rest of a session's run after one move, and it accepts any business reject of a valid
@@ -363,7 +363,7 @@ failed 44 of the 45 checks that it was given, a few of them before the step that
 
 In each case a majority of the matchers was killed, and only enough for a bare majority restarted. Every wait ended without
 loss once the other nodes were started, and `status` named an absent matcher. These waits count as passes above, because
-[the recovery gate](recovery-gate.md) needs them to survive an old disk.
+[the recovery gate](../decisions/recovery-gate.md) needs them to survive an old disk.
 
 | case | e4be452 | 860c5fc |
 | --- | --- | --- |
@@ -456,7 +456,7 @@ on one shared machine, with a new FIX client and checker in Python, of six sessi
 
 | symptom | cause | state |
 | --- | --- | --- |
-| An order with 12 Parties got a Reject. | Routing and regulatory fields share 240 bytes. | It is accepted with the parties that fit, and [marked as truncated](trading-controls.md#regulatory-fields). Keeping all needs a new store format. |
+| An order with 12 Parties got a Reject. | Routing and regulatory fields share 240 bytes. | It is accepted with the parties that fit, and [marked as truncated](../decisions/trading-controls.md#regulatory-fields). Keeping all needs a new store format. |
 | The three upgrades refused 0, 2 and 3 orders. | The last three were resent after the drain of a gateway that still ran fbf729a. The other two were not examined. | Not changed. No drain of a new gateway refused one in the production runs. |
 | After a gateway's kill, a resend gap-filled reports that had been repeated with 97=Y. After the loss of its disk it also gap-filled uncommitted BusinessMessageRejects, and the resent requests were refused again. | The checker is stricter than the interface, which allows each of these. | No fault. |
 

@@ -6,7 +6,7 @@ Found by a model that read the journal.
 5 to 23% of steal time took 4.2 to 6.7 s, when their load ended, with 2 to 9 elections and no violation.
 
 **Cause.** A gateway transmits no order until the outage's held cancels and the records of its responses are out, and each request
-that becomes late meanwhile adds to them. See [outage-recovery.md](outage-recovery.md). In those runs each matcher's engine thread
+that becomes late meanwhile adds to them. See [outage-recovery.md](../decisions/outage-recovery.md). In those runs each matcher's engine thread
 used 65 to 86% of a core, and the two sampled gateways' loops about half of one.
 
 **Why some of it must remain.** A session's requests take effect in order, so its held cancels precede its next order. Their number
@@ -31,7 +31,7 @@ It was not kept, for two reasons:
 of 600 s on a busy machine. There was no violation and no logout in 6.0 million rejects and 2.1 million notices. The rejects ended 45 s
 after the outage. Twelve gateways have twelve times that backlog; this was not run.
 
-**The long day.** The [lower disk estimate](restarts.md#the-disk-budget) is still not verified with five matchers. One run of `bench long-day` was
+**The long day.** The [lower disk estimate](../decisions/restarts.md#the-disk-budget) is still not verified with five matchers. One run of `bench long-day` was
 ended by a timeout, and its files then left five more too little disk. A run at a tenth of the size, with three matchers on an overloaded
 machine, refused 4,238 orders. Its estimate was 91% of 1,600 MB and its files 66%, but it had 4.1 million reports for a nominal 3, and the
 log's spare segments do not scale.

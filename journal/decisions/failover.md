@@ -135,5 +135,5 @@ segments and a long round trip might differ.
 **48 gateways** saturate the leader's tunnel at 150,000/s, on this code and on e4be452. With batches of up to 4 ms instead of 1,
 the p50 of quiet seconds was about 25 ms, but the run left no result, so the limit stays.
 
-[separate-machines.md](separate-machines.md) has the later trials: mirroring requests, reports from a second replica, and 48 gateways
+[separate-machines.md](../measurements/separate-machines.md) has the later trials: mirroring requests, reports from a second replica, and 48 gateways
 on compressed links.

@@ -7,7 +7,7 @@ Most narrowings apply only to the simulation, which knows the time and target of
 
 | # | change | state |
 | --- | --- | --- |
-| 1 | Lower load at the storage limit | Not rerun here; see [the fix](bug-033-refusals-fill-the-disks.md). |
+| 1 | Lower load at the storage limit | Not rerun here; see [the fix](../bugs/bug-033-refusals-fill-the-disks.md). |
 | 2 | A paced audit | Undone with the fix of the rate limit. |
 | 3 | No restore of a gateway image from an outage | Narrowed: an image from over 1 s into an outage is restored, which happens in 3 of 1,200 seeds. An earlier one is a known issue. |
 | 4 | Tests that required cut Parties | They run only under cluster version 3. |
@@ -15,7 +15,7 @@ Most narrowings apply only to the simulation, which knows the time and target of
 | 6 | A retired gateway may blame a clone | Undone. |
 | 7 | No retirement with brokers that fail back | Undone; see [below](#drains-and-retirements). |
 | 8 | No cancel-on-disconnect in seeds with drains | Undone, and the checker knows the reconnect timeout. |
-| 9 | Serial `BenchTest` | Kept. It changes no assertion, and only keeps two tests from sharing the processors; the 2 s hold only for a gateway that runs. The [cold gateway](bug-104-cold-gateway-refuses-orders.md) is a bug of its own. |
+| 9 | Serial `BenchTest` | Kept. It changes no assertion, and only keeps two tests from sharing the processors; the 2 s hold only for a gateway that runs. The [cold gateway](../bugs/bug-104-cold-gateway-refuses-orders.md) is a bug of its own. |
 | 10 | Repeated `transfer-leader` | Narrowed: each attempt must add its failover to the history. An attempt is repeated only if that has another cause, which a busy host can give it. |
 | 11 | Four elections for stalls | Kept. No promise limits elections, the test still requires that they stop, and a timeout that rose after one stall would slow the next real failover. |
 | 12 | `confirm-disks` whenever advised | Narrowed: the advice fails a seed in which no matcher lost data. |
@@ -31,7 +31,7 @@ Most narrowings apply only to the simulation, which knows the time and target of
 | 5 | A failing or damaged gateway disk counts as lost | Narrowed by file. Only damage to the journal, or a crash with a full or failing disk, excuses a takeover. A hung disk, or damage to the identity or the witness file, excuses nothing. A full disk excuses no lost cancel. |
 | 6 | A notice without an outcome | Narrowed: no other node may have been healthy and linked for 300 ms between the notice and the loss. A notice that was first seen in a resend is never excused. That found seed 4301879, where a restarted gateway sent no copies of its journal; 793f8dda had just added that. |
 | 7 | Real runs call every node unreachable | Narrowed, also in real runs: only the first Logon after a refusal can miss it. In seeds, a matcher must find the order unless the refusal's gateway and every copy are unreachable at that request. So must a pending notice once no node was faulty for 1 s. Seed 4303919 showed that a gateway did not learn a refusal that was committed after a move, which e69829de fixed. A real run still calls any gateway that a session left unreachable, since brokers cannot see that. |
-| 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
+| 8 | Any close lets any finished order be forgotten | Narrowed to a close between its last accepted request and the answer. That found [a bug](../bugs/bug-held-clordid-after-missed-close.md), which is fixed. The exception that excused it is removed. |
 | 9 | A refusal that named an unreachable request | Kept. The interface lets the unreachable ClOrdID lead nowhere, so the request that named it has no order to lead to. |
 | 10 | One wrong matcher clock | Narrowed to runs in which a majority had one. A gateway's clock widens the tolerance only for its own pending notices, from the jump on. |
 | 11 | No time limit for sessions that delay themselves | Narrowed, also in real runs, to the sessions that read slowly or not at all. Their read times say nothing of the venue. |
@@ -53,7 +53,7 @@ would still time out. In 23000157 the retired machine stayed off, which a broker
 timeout. Its connections are now reset when the faults end.
 
 The brokers record whether a Logout is that of a drain. A cancel after it needs the reconnect timeout to have passed, which found
-[a bug](bug-crash-after-drain-logout.md). With every timeout changed to 0 behind the checker's back, 13 of 100 seeds failed. With 1 s
+[a bug](../bugs/bug-crash-after-drain-logout.md). With every timeout changed to 0 behind the checker's back, 13 of 100 seeds failed. With 1 s
 changed to 90 s, none of 300 did: a late cancel counts only while no node is faulty, so `DrainScenarioTest` still holds that side.
 
 ## Exceptions that a review rejected
@@ -73,12 +73,12 @@ No seed of `bin/test` failed on these narrowings.
 
 ## What is neither undone nor allowed
 
-A later review [settled each of these](test-change-reviews.md#the-last-seven-items).
+A later review [settled each of these](../reviews/test-change-reviews.md#the-last-seven-items).
 
 | item | why not |
 | --- | --- |
 | Change 1 | Still not rerun. The check is one of response times at 25,000 requests/s, and the only machine had a load average of 45 to 110 on 32 cores. The known issues on storage budgets and the fair share predict late responses. |
-| Change 3 | Such an image [cannot be told from a current disk](bug-068-restored-gateway-image.md), so the seeds that restored one would fail for a known issue that has its own test. |
-| Change 12, exception 17 | After a restart, [one old disk](bug-022-one-old-disk.md) in a bare majority looks like a current one. Going on without the operator could lose an accepted order, which ranks above liveness. Each such seed is listed, and fails unless a matcher lost data. |
+| Change 3 | Such an image [cannot be told from a current disk](../bugs/bug-068-restored-gateway-image.md), so the seeds that restored one would fail for a known issue that has its own test. |
+| Change 12, exception 17 | After a restart, [one old disk](../bugs/bug-022-one-old-disk.md) in a bare majority looks like a current one. Going on without the operator could lose an accepted order, which ranks above liveness. Each such seed is listed, and fails unless a matcher lost data. |
 | Exception 7 | A recording has only what brokers see, and `load` does not know the faults. `chaos` records when a fault starts, but not when a partition or a stop ends. The seeds check the narrow rule. |
 | Exception 12 | A paused gateway, or one that is cut off from its brokers, can send nothing. The interface lets the session move then, but states no exception to the 2 s. Narrowing the slow disk like the hung one was not tried. |

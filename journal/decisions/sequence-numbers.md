@@ -43,7 +43,7 @@ message since the copy was made, as is normal for a busy session.
 
 ## What no mark can detect
 
-This is the state before [outages were recorded](bug-068-restored-gateway-image.md). It still holds for an image from just before that record.
+This is the state before [outages were recorded](../bugs/bug-068-restored-gateway-image.md). It still holds for an image from just before that record.
 
 A disk image taken during an outage, or in the 250 ms before it, and restored after the gateway sent more in that same
 outage, looks current. The question was opened again after gateways got held copies on other nodes and a witness file.

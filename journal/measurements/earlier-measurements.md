@@ -1,10 +1,10 @@
 # Measurements of earlier commits
 
 These one-machine figures predate the matcher's three threads and the 5 ms timeout, except the cold start.
-[Performance](../docs/performance.md) has the current ones and the current targets.
+[Performance](../../docs/performance.md) has the current ones and the current targets.
 
 Latency runs from an order's intended send time to its definitive answer at the broker's socket, under open-loop load
-with the [checker](../docs/load-testing.md) on. Times are in ms unless stated.
+with the [checker](../../docs/load-testing.md) on. Times are in ms unless stated.
 
 Unless stated, a figure is for the venue's size with default settings: 5 matchers, 12 gateways, 4,000 sessions, 1,000
 symbols, 2 million resting orders and 150,000 requests/s, in bursts of twice that. All 17 nodes and the load generator
@@ -88,7 +88,7 @@ Five matchers with ten days of data exceed that machine's disk, so these runs ha
 ## Against the peer and the roofline
 
 The peer is a tuned Aeron Cluster with an echo service, so it parses no FIX and matches nothing. The echo columns are three
-alternating runs of [`bin/bench-peers`](../benchmarks/README.md) at 150,000 requests/s on the same machine and quiet host,
+alternating runs of [`bin/bench-peers`](../../benchmarks/README.md) at 150,000 requests/s on the same machine and quiet host,
 and one search for the rate. Cells are median (range).
 
 | | Holdfast over FIX | our log, echo | Aeron Cluster, echo | roofline |
@@ -179,14 +179,14 @@ With half the flow on one symbol, p50 / p99 is 1.7 / 6.9.
 
 **A cluster that has just reported ready** takes the peak without a reject, but misses a p99 of 10 ms: in one run of
 `holdfast bench cold-start` on a busy host, the p99 was 347 ms in the first second and 17 ms in the sixth. The generator lagged,
-so that run is not valid. The gateways' [warm-up](../docs/replication.md#warm-up) makes the start take 16 s on this machine.
+so that run is not valid. The gateways' [warm-up](../../docs/replication.md#warm-up) makes the start take 16 s on this machine.
 
 **TLS**, on the FIX ports and all links, holds 150,000 requests/s: `holdfast bench steady --tls --duration 15`. The load
 generator encrypts on the same machine. p50 / p99 / p99.9 was 2.5 / 16 / 36, and a gateway's resident memory 499 MB.
 
 ## One misbehaving session
 
-`holdfast bench floods` runs [these scenarios](../docs/load-testing.md#floods). The figures are the other brokers', from one run each.
+`holdfast bench floods` runs [these scenarios](../../docs/load-testing.md#floods). The figures are the other brokers', from one run each.
 They had no reject and no logout in any run. The target is a p99 within twice the usual one; a single sweep may cost the
 time of its reports.
 

@@ -1,7 +1,7 @@
 # Limits that are weaker than the requirements
 
 A model that read the manual listed 15 such limits. Another compared them with the later fixes, their tests and the
-[guarantees](../docs/guarantees.md), and ran nothing. The last two columns are the two lists of the [known issues](../README.md#known-issues).
+[guarantees](../../docs/guarantees.md), and ran nothing. The last two columns are the two lists of the [known issues](../../docs/known-issues.md).
 
 | # | limit | fixed | known issue | by design, and why |
 | --- | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ The same runs at 2ffc0509, without a violation or a logout. The rejects ended 4.
 
 ## Tests that failed once on an overloaded machine
 
-The first two were [examined later](intermittent-tests.md).
+The first two were [examined later](../bugs/intermittent-tests.md).
 
 | test | load average | what is known |
 | --- | --- | --- |
