@@ -54,7 +54,7 @@ final class RunReport {
         }
     }
 
-    /** Notes that the run broke a promise in a way that the README's known issues describe. The other checks still apply. */
+    /** Notes that the run broke a promise in a way that docs/known-issues.md describes. The other checks still apply. */
     void addKnownLimit(String description) {
         printTrace(() -> "KNOWN LIMIT " + description);
         knownLimits.add(description);

@@ -1,6 +1,6 @@
 package io.holdfast.testsupport;
 
-/** Runs the check of a bug that README.md lists under "Known issues". */
+/** Runs the check of a bug that docs/known-issues.md lists. */
 public final class KnownIssue {
     /** Asserts the correct behavior. */
     public interface Check {
