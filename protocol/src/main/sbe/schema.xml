@@ -3,7 +3,7 @@
   The version is the latest cluster version. A released message only gains fields, at the end of its fixed or its
   variable part and with sinceVersion. A node acts on a new field, value or message only once that version is active.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="4"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="5"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -1381,4 +1381,26 @@
     <field name="acceptsSharedSecret" id="2" type="Flag"/>
     <data name="publicKey" id="3" type="Text" description="Empty if the node has no listed key"/>
   </sbe:message>
+
+  <!-- Voter generations, learners and sites: template IDs 300 to 319. -->
+
+  <!-- Storage budgets: template IDs 320 to 339. -->
+
+  <!-- Logons and sequence numbers: template IDs 340 to 359. -->
+
+  <!-- ClOrdIDs and held cancels: template IDs 360 to 379. -->
+
+  <!-- Leadership, catch-up and the flight recorder: template IDs 380 to 399. -->
+
+  <!-- Audit and export: template IDs 400 to 419. -->
+
+  <!-- Market data: template IDs 420 to 439. -->
+
+  <!-- Controls, auctions, order terms and supervision: template IDs 440 to 479. -->
+
+  <!-- Overload: template IDs 480 to 499. -->
+
+  <!-- Order history on disk: template IDs 500 to 519. -->
+
+  <!-- Quarantine: template IDs 520 to 539. -->
 </sbe:messageSchema>

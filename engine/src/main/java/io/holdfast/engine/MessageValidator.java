@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageValidator {
     static final int MALFORMED = MessageLayout.MALFORMED;
 
-    private static final int MAX_TEMPLATE_ID = 255;
+    private static final int MAX_TEMPLATE_ID = 1023;
     private static final @Nullable MessageLayout[] LAYOUTS = new MessageLayout[MAX_TEMPLATE_ID + 1];
     private static final @Nullable Kind[] KINDS = new Kind[MAX_TEMPLATE_ID + 1];
 

@@ -13,6 +13,8 @@ public final class ClusterVersion {
 
     public static final int V4 = 4;
 
+    public static final int V5 = 5;
+
     /** The lowest version under which this build links to a peer and serves clients. */
     public static final int MIN_SERVED = V2;
 
