@@ -21,6 +21,10 @@
     <module>matcher</module>
     <module>gateway</module>
     <module>loadgen</module>
+    <module>control</module>
+    <module>node</module>
+    <module>records</module>
+    <module>testbed</module>
     <module>cli</module>
     <module>simulation</module>
     <module>system-tests</module>
@@ -101,6 +105,26 @@
       <dependency>
         <groupId>io.holdfast</groupId>
         <artifactId>holdfast-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-records</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-testbed</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,9 +1,10 @@
 package io.holdfast.cli;
 
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.local.PortReservation;
-import io.holdfast.cli.testbed.TlsFiles;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.Polling;
+import io.holdfast.control.TlsFiles;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,19 +1,20 @@
 package io.holdfast.cli;
 
-import static io.holdfast.cli.CommandException.REFUSED;
 import static io.holdfast.cli.CommandResult.runCommand;
+import static io.holdfast.control.CommandException.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.local.PortReservation;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.RowEditor;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.net.InetAddress;

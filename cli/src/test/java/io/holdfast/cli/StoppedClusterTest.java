@@ -1,19 +1,20 @@
 package io.holdfast.cli;
 
-import static io.holdfast.cli.CommandException.INVALID_INPUT;
-import static io.holdfast.cli.CommandException.UNAVAILABLE;
 import static io.holdfast.cli.CommandResult.runCommand;
+import static io.holdfast.control.CommandException.INVALID_INPUT;
+import static io.holdfast.control.CommandException.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.control.Polling;
 import io.holdfast.matcher.DataDirectories;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;

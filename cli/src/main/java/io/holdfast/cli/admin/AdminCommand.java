@@ -1,9 +1,9 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.Output;
-import io.holdfast.cli.operator.ClientOptions;
-import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.Output;
+import io.holdfast.control.operator.ClientOptions;
+import io.holdfast.control.operator.OperatorClient;
 import picocli.CommandLine.Mixin;
 
 /** A command that takes {@code --config} and {@code --json}, and talks to the running cluster. */

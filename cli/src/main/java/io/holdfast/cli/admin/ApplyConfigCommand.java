@@ -1,11 +1,11 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.ConfigLock;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.DefinitionChanges;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.RowChange;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.ConfigLock;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.DefinitionChanges;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.RowChange;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,17 +1,17 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.cli.records.ClusterArchive;
-import io.holdfast.cli.records.MoveTarget;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.Membership;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.records.ClusterArchive;
+import io.holdfast.records.MoveTarget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;

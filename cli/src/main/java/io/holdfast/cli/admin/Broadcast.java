@@ -1,9 +1,9 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests.NodeRequest;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.NodeId;
 import java.util.ArrayList;
 import java.util.List;

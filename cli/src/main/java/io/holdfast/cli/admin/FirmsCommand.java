@@ -1,11 +1,11 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.FirmInfo;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.FirmInfo;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

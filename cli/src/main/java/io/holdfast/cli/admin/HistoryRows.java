@@ -2,7 +2,7 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
-import io.holdfast.cli.Output.Row;
+import io.holdfast.control.Output.Row;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,15 +1,15 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.cli.operator.RowChange;
-import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.RestrictionsFile;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.RowChange;
+import io.holdfast.control.operator.RowEditor;
 import io.holdfast.platform.FileStatus;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,16 +1,16 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.NodeNames;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.CredentialsFile;
 import io.holdfast.config.file.KeyFiles;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.NodeNames;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Credential;

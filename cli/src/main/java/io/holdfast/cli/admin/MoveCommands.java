@@ -1,15 +1,15 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.NodeNames;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.SessionMoves;
-import io.holdfast.cli.operator.SessionMoves.Move;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.NodeNames;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.SessionMoves;
+import io.holdfast.control.operator.SessionMoves.Move;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.NodeNames;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.NodeStatus;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.consensus.Membership;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.NodeNames;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;

@@ -2,11 +2,11 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.HistoryReader;
-import io.holdfast.cli.operator.OperatorClient;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.HistoryReader;
+import io.holdfast.control.operator.OperatorClient;
 import java.io.Console;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
-import io.holdfast.cli.Output;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.control.Output;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

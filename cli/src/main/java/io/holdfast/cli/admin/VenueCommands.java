@@ -1,9 +1,9 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import picocli.CommandLine.Command;
 
 /** The commands that act on many orders. The cluster does the work in bounded steps after it has committed one. */

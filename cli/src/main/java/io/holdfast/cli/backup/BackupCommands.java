@@ -1,13 +1,13 @@
 package io.holdfast.cli.backup;
 
-import io.holdfast.cli.ConfigOption;
-import io.holdfast.cli.NodeNames;
-import io.holdfast.cli.Output;
-import io.holdfast.cli.Output.Row;
-import io.holdfast.cli.operator.ClientOptions;
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.CurrentMatchers;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.control.ConfigOption;
+import io.holdfast.control.NodeNames;
+import io.holdfast.control.Output;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.ClientOptions;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.CurrentMatchers;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FormatIds;

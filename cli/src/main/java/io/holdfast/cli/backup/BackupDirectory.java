@@ -2,13 +2,13 @@ package io.holdfast.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.records.DayCatalog;
 import io.holdfast.config.Fingerprints;
+import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.records.DayCatalog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

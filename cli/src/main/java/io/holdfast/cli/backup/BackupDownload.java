@@ -1,15 +1,13 @@
 package io.holdfast.cli.backup;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.cli.records.ClusterArchive;
-import io.holdfast.cli.records.DirectoryArchive;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Fingerprints;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.storage.Snapshot;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.SnapshotVerifier;
 import io.holdfast.engine.archive.ArchiveFile;
@@ -21,6 +19,8 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.records.ClusterArchive;
+import io.holdfast.records.DirectoryArchive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;

@@ -1,2 +1,2 @@
-/** Owns the backup directory, and the commands that write, verify and restore it. May depend on cli.operator and cli.records. */
+/** Owns the backup directory, and the commands that write, verify and restore it. May depend on control and records. */
 package io.holdfast.cli.backup;

@@ -2,12 +2,12 @@ package io.holdfast.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.Secret;
 import io.holdfast.consensus.Membership;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;

@@ -3,8 +3,8 @@ package io.holdfast.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.admin.HistoryEvent;
-import io.holdfast.cli.operator.ClusterStatus;
-import io.holdfast.cli.operator.NodeStatus;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.List;

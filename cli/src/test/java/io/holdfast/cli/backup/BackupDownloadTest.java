@@ -3,9 +3,9 @@ package io.holdfast.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.records.ClusterArchive;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -74,7 +74,11 @@ class ArchitectureTest {
                 "fix: protocol",
                 "gateway: admin cancel config fix platform protocol",
                 "matcher: admin cancel config consensus engine platform protocol",
-                "loadgen: config fix platform protocol"
+                "loadgen: config fix platform protocol",
+                "control: admin config engine platform protocol",
+                "node: admin config consensus control engine fix gateway loadgen matcher platform protocol",
+                "records: config consensus control engine fix platform protocol",
+                "testbed: config control fix gateway loadgen node platform protocol records"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
         checkDependencies(ROOT_PACKAGE, module, allowedModules);
@@ -143,7 +147,7 @@ class ArchitectureTest {
                 + "(exists|notExists|isFile|isRegularFile|isDirectory|isSymbolicLink|isReadable|listFiles)";
         noClasses()
                 .that()
-                .resideOutsideOfPackages("..cli.bench..", "..cli.chaos..", "..cli.testbed..")
+                .resideOutsideOfPackages("..node.fault", "..testbed", "..testbed.bench", "..testbed.chaos")
                 .should()
                 .accessTargetWhere(describe(
                         "it hides I/O errors",

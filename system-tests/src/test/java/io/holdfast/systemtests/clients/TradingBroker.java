@@ -2,7 +2,7 @@ package io.holdfast.systemtests.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.Polling;
+import io.holdfast.control.Polling;
 import io.holdfast.systemtests.fixture.Orders;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestSession;

@@ -7,7 +7,7 @@ import static io.holdfast.systemtests.fixture.Orders.formatCancel;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.chaos.MachineFaults;
+import io.holdfast.node.fault.MachineFaults;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.FixText;

@@ -9,9 +9,9 @@ import static io.holdfast.systemtests.fixture.Orders.formatReplace;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.local.Launcher;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.node.local.Launcher;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;

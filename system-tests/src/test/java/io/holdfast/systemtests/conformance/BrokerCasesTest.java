@@ -9,7 +9,7 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.operator.Requests;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;

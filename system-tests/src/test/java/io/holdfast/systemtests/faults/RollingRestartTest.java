@@ -2,11 +2,11 @@ package io.holdfast.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.testbed.ActiveLoad;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

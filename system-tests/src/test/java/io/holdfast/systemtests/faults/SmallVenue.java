@@ -1,6 +1,6 @@
 package io.holdfast.systemtests.faults;
 
-import io.holdfast.cli.local.Launcher;
+import io.holdfast.node.local.Launcher;
 import io.holdfast.systemtests.fixture.CommandRun;
 import java.nio.file.Path;
 import java.time.Duration;

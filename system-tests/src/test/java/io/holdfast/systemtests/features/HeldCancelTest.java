@@ -7,8 +7,8 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.control.Polling;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.systemtests.fixture.FixClient;

@@ -7,7 +7,7 @@ import static io.holdfast.systemtests.fixture.Orders.formatReplace;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.Polling;
+import io.holdfast.control.Polling;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;

@@ -5,8 +5,8 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.operator.Requests;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;

@@ -3,8 +3,8 @@ package io.holdfast.systemtests.operations;
 import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.records.ClusterArchive;
 import io.holdfast.platform.NodeId;
+import io.holdfast.records.ClusterArchive;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.Orders;

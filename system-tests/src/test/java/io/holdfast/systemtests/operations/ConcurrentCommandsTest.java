@@ -1,14 +1,9 @@
 package io.holdfast.systemtests.operations;
 
-import static io.holdfast.cli.CommandException.REFUSED;
+import static io.holdfast.control.CommandException.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.Launcher;
-import io.holdfast.cli.operator.OperatorClient;
-import io.holdfast.cli.operator.Requests;
-import io.holdfast.cli.operator.RowEditor;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
@@ -16,6 +11,11 @@ import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.RevisionFile;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.RowEditor;
+import io.holdfast.node.local.Launcher;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;

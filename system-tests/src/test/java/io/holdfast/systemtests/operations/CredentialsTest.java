@@ -1,13 +1,13 @@
 package io.holdfast.systemtests.operations;
 
-import static io.holdfast.cli.CommandException.REFUSED;
-import static io.holdfast.cli.CommandException.UNAVAILABLE;
+import static io.holdfast.control.CommandException.REFUSED;
+import static io.holdfast.control.CommandException.UNAVAILABLE;
 import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
 import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.local.Launcher;
+import io.holdfast.control.CommandException;
+import io.holdfast.node.local.Launcher;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;

@@ -4,11 +4,11 @@ import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.records.ClusterArchive;
+import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
+import io.holdfast.records.ClusterArchive;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.Orders;

@@ -2,9 +2,9 @@ package io.holdfast.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.local.Launcher;
-import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.control.CommandException;
+import io.holdfast.node.local.Launcher;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.TestCluster;

@@ -5,9 +5,9 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.holdfast.cli.chaos.MachineFaults;
-import io.holdfast.cli.chaos.MachineFaults.DeviceState;
-import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.node.fault.MachineFaults;
+import io.holdfast.node.fault.MachineFaults.DeviceState;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.FixClient;

@@ -1,20 +1,20 @@
 package io.holdfast.systemtests.operations;
 
-import static io.holdfast.cli.CommandException.REFUSED;
+import static io.holdfast.control.CommandException.REFUSED;
 import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
 import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.Launcher;
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.local.PortReservation;
-import io.holdfast.cli.operator.NodeStatus;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.node.local.Launcher;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;

@@ -4,8 +4,8 @@ import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.control.CommandException;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;

@@ -5,11 +5,11 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.holdfast.cli.ClassLocator;
 import io.holdfast.cli.HoldfastCommand;
-import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.ClassLocator;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;

@@ -3,8 +3,8 @@ package io.holdfast.systemtests.operations;
 import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.local.LocalCluster;
 import io.holdfast.config.file.RevisionFile;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.TestCluster;

@@ -6,9 +6,9 @@ import static io.holdfast.systemtests.fixture.Orders.formatCancel;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.LocalCluster;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;

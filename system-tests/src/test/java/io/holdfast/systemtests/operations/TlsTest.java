@@ -5,11 +5,11 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.CommandException;
-import io.holdfast.cli.local.Launcher;
 import io.holdfast.config.Secret;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.control.CommandException;
+import io.holdfast.node.local.Launcher;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;

@@ -2,7 +2,6 @@ package io.holdfast.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.testbed.ActiveLoad;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Secret;
 import io.holdfast.config.file.BrokersFile;
@@ -16,6 +15,7 @@ import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.systemtests.clients.TradingBroker;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
+import io.holdfast.testbed.ActiveLoad;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;

@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.operator.ClusterStatus;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;

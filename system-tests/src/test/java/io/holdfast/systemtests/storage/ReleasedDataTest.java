@@ -4,11 +4,11 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.cli.Polling;
-import io.holdfast.cli.local.Launcher;
-import io.holdfast.cli.local.LocalCluster;
-import io.holdfast.cli.local.PortReservation;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.control.Polling;
+import io.holdfast.node.local.Launcher;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;

@@ -1,2 +1,0 @@
-/** Owns {@code holdfast demo}. Depends on the local cluster and on loadgen. */
-package io.holdfast.cli.demo;

@@ -1,2 +1,0 @@
-/** Owns the {@code load} and {@code check} commands. Depends on the loadgen and config modules. */
-package io.holdfast.cli.load;

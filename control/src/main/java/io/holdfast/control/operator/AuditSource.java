@@ -1,0 +1,102 @@
+package io.holdfast.control.operator;
+
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.engine.session.TrailAmendments;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The matcher from which an audit reads the retained days: a follower if there is one. It needs no leader. */
+public final class AuditSource {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
+
+    private final OperatorClient client;
+    private final NodeStatus matcher;
+    private final boolean isCurrent;
+
+    public AuditSource(OperatorClient client) {
+        this.client = client;
+        ClusterStatus status = Polling.pollUntil(
+                client::waitForMatchers, sample -> sample.findLeader().isPresent(), ELECTION_TIMEOUT);
+        matcher = status.findLeader()
+                .map(leader -> CurrentMatchers.selectMatcher(client::queryMatchers, leader.commitIndex()))
+                .or(() -> status.listMatchersForReading().stream().findFirst())
+                .orElseThrow(() -> new CommandException(
+                        CommandException.UNAVAILABLE, "no matcher answers: " + status.describeProblems()));
+        isCurrent = status.findLeader().isPresent();
+    }
+
+    /** Returns a warning if the matcher may lack committed messages. */
+    public Optional<String> findWarning() {
+        return isCurrent
+                ? Optional.empty()
+                : Optional.of("there is no leader, so the trail ends with entry " + matcher.appliedIndex()
+                        + ", the last that " + matcher.node() + " has applied");
+    }
+
+    public Stream<SessionInfo> listSessions() {
+        return streamItems(cursor -> Requests.createListSessions(cursor, /* allowsStale= */ true))
+                .map(SessionInfo::decodeMessage);
+    }
+
+    /** Returns every ArchivedSession, or none from a matcher that does not serve them. */
+    public List<? extends DirectBuffer> listArchivedSessions() {
+        if (matcher.maxVersion() < ClusterVersion.V4) {
+            return List.of();
+        }
+        ExpandableArrayBuffer items = new ExpandableArrayBuffer();
+        int length = 0;
+        DirectBuffer page;
+        do {
+            page = client.readBytes(matcher.node(), Requests.createReadArchivedSessions(length));
+            items.putBytes(length, page, 0, page.capacity());
+            length += page.capacity();
+        } while (page.capacity() > 0);
+        return Messages.splitItems(new UnsafeBuffer(items, 0, length));
+    }
+
+    public Stream<DirectBuffer> listFailoverDelays() {
+        return matcher.maxVersion() < ClusterVersion.V3
+                ? Stream.empty()
+                : streamItems(Requests::createListFailoverDelays);
+    }
+
+    public List<ClosedDayInfoDecoder> listClosedDays() {
+        return matcher.maxVersion() < ClusterVersion.V3
+                ? List.of()
+                : client.listClosedDays(matcher.node())
+                        .map(item -> new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()))
+                        .toList();
+    }
+
+    /** Returns the session's LateRuns and UnsentRanges. */
+    public Stream<DirectBuffer> listAmendments(int sessionId) {
+        return matcher.maxVersion() < ClusterVersion.V4
+                ? Stream.empty()
+                : streamItems(cursor -> Requests.createListNumberedMessages(
+                                sessionId, Math.max(cursor, TrailAmendments.FIRST_CURSOR)))
+                        .map(item -> StoredMessage.decodeResendItem(item).body());
+    }
+
+    public SessionHistory openHistory(int sessionId) {
+        return new SessionHistory(
+                () -> streamItems(cursor -> Requests.createListReports(sessionId, cursor))
+                        .map(StoredMessage::decodeReportDelivery),
+                () -> streamItems(cursor -> Requests.createListNumberedMessages(sessionId, cursor))
+                        .map(StoredMessage::decodeResendItem));
+    }
+
+    private Stream<DirectBuffer> streamItems(LongFunction<Requests.NodeRequest> pageRequest) {
+        return client.streamItems(matcher.node(), pageRequest);
+    }
+}

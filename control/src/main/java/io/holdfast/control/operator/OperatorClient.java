@@ -1,0 +1,392 @@
+package io.holdfast.control.operator;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.Requests.NodeRequest;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.DefineCalendarDecoder;
+import io.holdfast.protocol.sbe.FirmInfoDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.ResultPageDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends authenticated operator requests and waits for their replies. Thread-safe. Every failure is a {@link
+ * CommandException}. A request whose reply is lost is never repeated, because it may have been applied.
+ */
+public final class OperatorClient implements AutoCloseable {
+    public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    /** For a command that is safe only if a node is stopped. It outlasts a stall of a running one. */
+    public static final Duration STOPPED_NODE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+    private static final int MAX_COMMANDS_IN_FLIGHT = 256;
+    private static final int MAX_TRANSFER_ATTEMPT_COUNT = 3;
+    private static final int ANY_FOLLOWER = -1;
+
+    private final ClusterConfig config;
+    private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
+    private final OperatorLinks links;
+
+    private record Page(DirectBuffer items, long nextCursor) {}
+
+    public OperatorClient(ClusterConfig config) {
+        this.config = config;
+        this.links = new OperatorLinks(config, loop);
+        Thread.ofPlatform().name("operator-client").daemon().start(() -> {
+            try (loop) {
+                loop.run(links);
+            }
+        });
+    }
+
+    /** Queries every node at once. One that has not answered within {@code timeout} is unreachable. */
+    public ClusterStatus getStatus(Duration timeout) {
+        return queryNodes(config.listNodes(), timeout);
+    }
+
+    public NodeStatus queryNode(NodeId node) {
+        return queryNodes(List.of(node), STATUS_TIMEOUT).getNode(node);
+    }
+
+    public ClusterStatus queryMatchers() {
+        return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
+    }
+
+    /** Like {@link #queryMatchers}, but repeats the query for a while if no matcher answers. */
+    public ClusterStatus waitForMatchers() {
+        return Polling.pollUntil(
+                this::queryMatchers, status -> !status.listMatchersForReading().isEmpty(), LEADER_TIMEOUT);
+    }
+
+    public NodeId findLeader() {
+        return queryLeader().node();
+    }
+
+    public NodeStatus queryLeader() {
+        return waitForLeader(_ -> true, "no leader was found");
+    }
+
+    /** Passes the leader to {@code action}, and repeats that while a request of it is not served. It must be idempotent. */
+    <T> T callWithLeader(Function<NodeStatus, T> action) {
+        long deadlineNs = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            NodeStatus leader = queryLeader();
+            try {
+                return action.apply(leader);
+            } catch (UnservedRequestException e) {
+                if (System.nanoTime() - deadlineNs >= 0) {
+                    throw e;
+                }
+                Polling.sleepFor(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Sends {@code request} to one node, and throws unless the outcome is OK. */
+    public void sendCommand(NodeId node, NodeRequest request, String description) {
+        checkOutcome(requestOutcome(node, request), description);
+    }
+
+    public CommandOutcome requestOutcome(NodeId node, NodeRequest request) {
+        return readOutcome(awaitReply(node, sendRequest(node, request)));
+    }
+
+    /** Commits one log command, and throws unless the outcome is OK. */
+    public void commitCommand(DirectBuffer command, String description) {
+        checkOutcome(commitRequest(Requests.createOperatorCommand(command)), description);
+    }
+
+    CommandOutcome commitRequest(NodeRequest command) {
+        // NOT_LEADER proves that the command can never commit, so the next attempt cannot apply it twice.
+        return Polling.pollUntil(
+                () -> commitRequests(findLeader(), List.of(command)).getFirst(),
+                attempt -> attempt != CommandOutcome.NOT_LEADER,
+                REQUEST_TIMEOUT);
+    }
+
+    /** Commits log commands in order, and returns the outcome of each. */
+    public List<CommandOutcome> commitCommands(List<DirectBuffer> commands) {
+        return commitRequests(
+                findLeader(),
+                commands.stream().map(Requests::createOperatorCommand).toList());
+    }
+
+    List<CommandOutcome> commitRequests(NodeId leader, List<NodeRequest> commands) {
+        List<CommandOutcome> outcomes = new ArrayList<>();
+        while (outcomes.size() < commands.size()) {
+            int endIndex = Math.min(commands.size(), outcomes.size() + MAX_COMMANDS_IN_FLIGHT);
+            commands.subList(outcomes.size(), endIndex).stream()
+                    .map(command -> sendRequest(leader, command))
+                    .toList()
+                    .forEach(reply -> outcomes.add(readOutcome(awaitReply(leader, reply))));
+        }
+        return outcomes;
+    }
+
+    /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
+    public NodeStatus transferLeadership(@Nullable NodeId target) {
+        NodeStatus leader = queryLeader();
+        if (target == null) {
+            return replaceLeader(leader, null);
+        }
+        for (int attemptCount = 0; !leader.node().equals(target); attemptCount++) {
+            if (attemptCount == MAX_TRANSFER_ATTEMPT_COUNT) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, target + " did not take over from " + leader.node());
+            }
+            leader = replaceLeader(leader, target);
+        }
+        return leader;
+    }
+
+    public List<SessionInfo> listSessions() {
+        return callWithLeader(leader -> listSessions(leader.node()));
+    }
+
+    public List<SessionInfo> listSessions(NodeId matcher) {
+        return streamItems(matcher, cursor -> Requests.createListSessions(cursor, /* allowsStale= */ false))
+                .map(SessionInfo::decodeMessage)
+                .toList();
+    }
+
+    public SessionInfo findSession(String senderCompId) {
+        return callWithLeader(leader -> findSession(leader.node(), senderCompId));
+    }
+
+    public SessionInfo findSession(NodeId matcher, String senderCompId) {
+        return listSessions(matcher).stream()
+                .filter(session -> session.definition().senderCompId().equals(senderCompId))
+                .findFirst()
+                .orElseThrow(() ->
+                        new CommandException(CommandException.REFUSED, "there is no session '" + senderCompId + "'"));
+    }
+
+    public List<InstrumentDefinition> listInstruments() {
+        return callWithLeader(leader -> listInstruments(leader.node()));
+    }
+
+    public List<InstrumentDefinition> listInstruments(NodeId matcher) {
+        return streamItems(matcher, Requests::createListInstruments)
+                .map(item -> InstrumentDefinition.decodeMessage(item, 0))
+                .toList();
+    }
+
+    /** Requires cluster version 3, as {@link #findCalendar} does. */
+    public List<FirmInfo> listFirms() {
+        return streamControls(FirmInfoDecoder.TEMPLATE_ID)
+                .map(FirmInfo::decodeMessage)
+                .toList();
+    }
+
+    public Optional<TradingCalendar> findCalendar() {
+        return streamControls(DefineCalendarDecoder.TEMPLATE_ID)
+                .map(item -> TradingCalendar.decodeMessage(item, 0))
+                .findFirst();
+    }
+
+    /** Throws while a rolling upgrade keeps the cluster on rules that lack {@code feature}. */
+    public void requireVersion3(String feature) {
+        findLeader();
+        waitForLeader(
+                leader -> leader.activeVersion() >= ClusterVersion.V3,
+                feature + " needs cluster version 3, which begins once every node runs this release");
+    }
+
+    /** Returns the ClosedDayInfo items of {@code matcher}. */
+    public Stream<DirectBuffer> listClosedDays(NodeId matcher) {
+        return streamItems(matcher, Requests::createListClosedDays);
+    }
+
+    /** Returns the unsplit items of the ResultPage that answers {@code request}. */
+    public DirectBuffer readBytes(NodeId node, NodeRequest request) {
+        return readPage(node, request).items();
+    }
+
+    /** Throws if the local credentials file lists this operator as read-only. */
+    public void refuseReadOnlyRole(String description) {
+        Optional<Credential> credential =
+                config.createCredentials(NodeId.OPERATOR).keyring().get().findOwnCredential();
+        if (credential.filter(own -> own.role() == Credential.Role.READ_ONLY).isPresent()) {
+            checkOutcome(CommandOutcome.FORBIDDEN, description);
+        }
+    }
+
+    /** Throws, with the exit code for {@code outcome}, unless it is OK. */
+    public static void checkOutcome(CommandOutcome outcome, String description) {
+        if (outcome == CommandOutcome.NOT_LEADER) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the leader changed during " + description + ", which was not applied");
+        }
+        if (outcome != CommandOutcome.OK) {
+            String cause = switch (outcome) {
+                case NOT_FOUND -> "its subject does not exist";
+                case CONFLICT -> "it conflicts with the current state";
+                case STALE_REVISION -> "other commands changed the definitions at the same time";
+                case FORBIDDEN -> "the operator has the read-only role";
+                default -> "it is invalid";
+            };
+            throw new CommandException(CommandException.REFUSED, description + " was refused: " + cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.stop();
+    }
+
+    /** Requests a transfer, and returns the next leader, which another handover may have chosen. */
+    private NodeStatus replaceLeader(NodeStatus oldLeader, @Nullable NodeId target) {
+        NodeRequest request = Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index());
+        CommandOutcome outcome = readOutcome(awaitReply(oldLeader.node(), sendRequest(oldLeader.node(), request)));
+        Predicate<NodeStatus> isNewer = leader -> leader.term() > oldLeader.term();
+        // A leader that already hands over to another matcher answers CONFLICT too.
+        boolean hasLeaderChanged = outcome == CommandOutcome.NOT_LEADER
+                || (outcome == CommandOutcome.CONFLICT
+                        && Polling.waitUntil(
+                                () -> queryMatchers()
+                                        .findLeader()
+                                        .filter(isNewer)
+                                        .isPresent(),
+                                STATUS_TIMEOUT));
+        if (!hasLeaderChanged) {
+            checkOutcome(outcome, "the transfer of leadership");
+        }
+        return waitForLeader(
+                isNewer,
+                (target == null ? "no follower took" : target + " did not take") + " over from " + oldLeader.node());
+    }
+
+    private NodeStatus waitForLeader(Predicate<NodeStatus> condition, String failure) {
+        ClusterStatus status = Polling.pollUntil(
+                this::queryMatchers,
+                sample -> sample.findLeader().filter(condition).isPresent(),
+                LEADER_TIMEOUT);
+        String problems = status.describeProblems();
+        return status.findLeader()
+                .filter(condition)
+                .orElseThrow(() -> new CommandException(
+                        CommandException.UNAVAILABLE, problems.isEmpty() ? failure : failure + ": " + problems));
+    }
+
+    private ClusterStatus queryNodes(List<NodeId> nodes, Duration timeout) {
+        List<CompletableFuture<NodeStatus>> replies = nodes.stream()
+                .map(node -> sendRequest(node, OperatorLinks.STATUS_COMMAND_ID, Requests.createQueryNode(), timeout)
+                        .handle((reply, failure) -> failure == null
+                                ? NodeStatus.decodeMessage(node, reply)
+                                : NodeStatus.createUnreachable(node, describeFailure(failure))))
+                .toList();
+        return new ClusterStatus(replies.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Requests each page when the stream reaches it. */
+    Stream<DirectBuffer> streamItems(NodeId node, LongFunction<NodeRequest> pageRequest) {
+        return Stream.iterate(
+                        readPage(node, pageRequest.apply(0)),
+                        Objects::nonNull,
+                        page -> page.nextCursor() == 0 ? null : readPage(node, pageRequest.apply(page.nextCursor())))
+                .flatMap(page -> Messages.splitItems(page.items()).stream());
+    }
+
+    private Stream<DirectBuffer> streamControls(int templateId) {
+        return callWithLeader(leader ->
+                        streamItems(leader.node(), Requests::createListControls).toList())
+                .stream()
+                .filter(item -> Messages.getTemplateId(item, 0) == templateId);
+    }
+
+    /** Requests one page without waiting. The result is empty if {@code node} sends none within {@code timeout}. */
+    public CompletableFuture<List<DirectBuffer>> requestItems(NodeId node, NodeRequest request, Duration timeout) {
+        return sendRequest(node, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), request, timeout)
+                .thenApply(reply -> List.<DirectBuffer>copyOf(
+                        Messages.splitItems(decodePage(node, reply).items())))
+                .exceptionally(_ -> List.of());
+    }
+
+    private Page readPage(NodeId node, NodeRequest request) {
+        return decodePage(node, awaitReply(node, sendRequest(node, request)));
+    }
+
+    private static Page decodePage(NodeId node, DirectBuffer reply) {
+        if (Messages.getTemplateId(reply, 0) != ResultPageDecoder.TEMPLATE_ID) {
+            if (readOutcome(reply) == CommandOutcome.FORBIDDEN) {
+                checkOutcome(CommandOutcome.FORBIDDEN, "the request to " + node);
+            }
+            throw new UnservedRequestException(node + " cannot serve the listing: " + readOutcome(reply));
+        }
+        ResultPageDecoder decoder = new ResultPageDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
+        DirectBuffer payload = new UnsafeBuffer();
+        decoder.wrapItems(payload);
+        return new Page(payload, decoder.nextCursor());
+    }
+
+    /** The ID is random, because it passes through the log, where the commands of all operators meet. */
+    private CompletableFuture<DirectBuffer> sendRequest(NodeId node, NodeRequest request) {
+        return sendRequest(node, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), request, REQUEST_TIMEOUT);
+    }
+
+    private CompletableFuture<DirectBuffer> sendRequest(
+            NodeId node, long commandId, NodeRequest request, Duration timeout) {
+        CompletableFuture<DirectBuffer> reply = new CompletableFuture<>();
+        OperatorLinks.Request pending = new OperatorLinks.Request(
+                commandId,
+                request.encodeMessage(commandId),
+                reply,
+                loop.getClock().getNanoTime(),
+                timeout.toNanos());
+        loop.execute(() -> links.addRequest(node, pending));
+        // This bounds a request whose handshake makes progress and never ends.
+        return reply.orTimeout(timeout.plus(REQUEST_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private static DirectBuffer awaitReply(NodeId node, CompletableFuture<DirectBuffer> reply) {
+        try {
+            return reply.join();
+        } catch (CompletionException e) {
+            throw new UnservedRequestException(
+                    "the request to " + node + " has no known outcome: " + describeFailure(e.getCause()));
+        }
+    }
+
+    private static CommandOutcome readOutcome(DirectBuffer reply) {
+        return new CommandResultDecoder()
+                .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
+                .outcome();
+    }
+
+    private static String describeFailure(@Nullable Throwable failure) {
+        return failure == null || failure instanceof TimeoutException
+                ? "no reply before the timeout"
+                : String.valueOf(failure.getMessage());
+    }
+}

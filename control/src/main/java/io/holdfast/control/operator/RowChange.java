@@ -1,0 +1,158 @@
+package io.holdfast.control.operator;
+
+import io.holdfast.config.FirmDefinition;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.CalendarFile;
+import io.holdfast.config.file.FirmsFile;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.config.file.SessionsFile;
+import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.DefinitionConflict;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session, an instrument, a firm or the calendar that differs from what the cluster has committed.
+ *
+ * @param name the SenderCompID, the symbol, the firm, or the calendar's file name
+ * @param committedColumns empty for a new row
+ * @param command the row of the change set
+ */
+public record RowChange(
+        Kind kind,
+        String name,
+        Map<String, String> committedColumns,
+        Map<String, String> fileColumns,
+        DirectBuffer command) {
+    private static final String SECRET_COLUMN = "password_hash";
+    private static final String TIME_ZONE_COLUMN = "time zone rules";
+
+    /** Stands for a column that is absent because it has its default. */
+    private static final String DEFAULT_VALUE = "default";
+
+    public enum Kind {
+        SESSION,
+        INSTRUMENT,
+        FIRM,
+        CALENDAR;
+
+        /** Returns a text such as {@code instrument ABC}. */
+        public String formatSubject(String rowName) {
+            return this == CALENDAR ? rowName : name().toLowerCase(Locale.ROOT) + " " + rowName;
+        }
+    }
+
+    static RowChange ofSession(@Nullable SessionDefinition committed, SessionDefinition session) {
+        return new RowChange(
+                Kind.SESSION,
+                session.senderCompId(),
+                committed == null ? Map.of() : SessionsFile.toRow(committed),
+                SessionsFile.toRow(session),
+                Requests.encodeDefinition(session::encodeCommand));
+    }
+
+    static RowChange ofInstrument(@Nullable InstrumentDefinition committed, InstrumentDefinition instrument) {
+        return new RowChange(
+                Kind.INSTRUMENT,
+                instrument.symbol(),
+                committed == null ? Map.of() : InstrumentsFile.toRow(committed),
+                InstrumentsFile.toRow(instrument),
+                Requests.encodeDefinition(instrument::encodeCommand));
+    }
+
+    static RowChange ofFirm(@Nullable FirmDefinition committed, FirmDefinition firm) {
+        return new RowChange(
+                Kind.FIRM,
+                firm.firm(),
+                committed == null ? Map.of() : FirmsFile.toRow(committed),
+                FirmsFile.toRow(firm),
+                Requests.encodeDefinition(firm::encodeCommand));
+    }
+
+    static RowChange ofCalendar(@Nullable TradingCalendar committed, TradingCalendar calendar) {
+        Map<String, String> committedDays =
+                new HashMap<>(committed == null ? Map.of() : CalendarFile.describeDays(committed));
+        if (committed != null && !committed.utcOffsets().equals(calendar.utcOffsets())) {
+            committedDays.put(TIME_ZONE_COLUMN, "");
+        }
+        return new RowChange(
+                Kind.CALENDAR,
+                CalendarFile.FILE_NAME,
+                committedDays,
+                CalendarFile.describeDays(calendar),
+                Requests.encodeDefinition(calendar::encodeCommand));
+    }
+
+    boolean isNew() {
+        return committedColumns.isEmpty();
+    }
+
+    boolean addsInstrument() {
+        return kind == Kind.INSTRUMENT && isNew();
+    }
+
+    boolean changesPassword() {
+        return changesColumn(SECRET_COLUMN);
+    }
+
+    /** Tells whether the row resumes a halted instrument or enables a disabled session. */
+    boolean liftsRestriction() {
+        return (changesColumn("halted") && "true".equals(committedColumns.get("halted")))
+                || (changesColumn("enabled") && "false".equals(committedColumns.get("enabled")));
+    }
+
+    private boolean changesColumn(String column) {
+        return !isNew() && !Objects.equals(fileColumns.get(column), committedColumns.get(column));
+    }
+
+    /** Returns a line such as {@code instrument ABC: halted false -> true}. */
+    public String describeChange() {
+        if (isNew()) {
+            return getSubject() + ": new";
+        }
+        return Stream.concat(committedColumns.keySet().stream(), fileColumns.keySet().stream())
+                .distinct()
+                .filter(this::changesColumn)
+                .sorted()
+                .map(this::describeColumn)
+                .collect(Collectors.joining(", ", getSubject() + ": ", ""));
+    }
+
+    String describeConflict(DefinitionConflict conflict) {
+        String cause = switch (conflict) {
+            case TICK_SIZE_WITH_ORDERS -> "tick_size cannot change while it has open orders";
+            case FIRM_WITH_ORDERS -> "firm cannot change while it has open orders";
+            case DROP_COPY_WITH_ORDERS -> "drop_copy cannot become true while it has open orders";
+            case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";
+            case IDENTITY_WHILE_LOGGED_ON -> "begin_string and target_comp_id cannot change while it is logged on";
+            case FIRM_LETTER_CASE -> "firm differs only in letter case from that of a committed session";
+            case SCOPE_WITH_COPIES ->
+                "it holds copies of reports outside its new scope; first discard them by setting drop_copy to false";
+            case DROP_COPY_LOGGED_ON ->
+                "drop_copy cannot become false until its connection has ended; disable it first";
+            case DROP_COPY_WITH_OWN_REPORTS ->
+                "drop_copy cannot become false until it has received the reports of its own orders";
+            case CAPACITY -> "the venue cannot hold more instruments";
+            case INVALID, NONE, NULL_VAL, SBE_UNKNOWN -> "its values are invalid";
+        };
+        return getSubject() + ": " + cause;
+    }
+
+    String getSubject() {
+        return kind.formatSubject(name);
+    }
+
+    private String describeColumn(String column) {
+        return column.equals(SECRET_COLUMN) || column.equals(TIME_ZONE_COLUMN)
+                ? column + " changed"
+                : column + " " + committedColumns.getOrDefault(column, DEFAULT_VALUE) + " -> "
+                        + fileColumns.getOrDefault(column, DEFAULT_VALUE);
+    }
+}

@@ -1,0 +1,38 @@
+package io.holdfast.control.operator;
+
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.CommandOutcome;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+
+/** Changes one session or instrument, in the cluster and then in the files, and overwrites no concurrent change. */
+public final class RowEditor {
+    /** An attempt fails only because another command has succeeded. */
+    private static final int MAX_ATTEMPT_COUNT = 100;
+
+    /** {@code afterCommit} prints the result and writes the row to the files. */
+    public record Edit(DirectBuffer command, Runnable afterCommit) {}
+
+    private record Plan(DefinitionRevision revision, Edit edit) {}
+
+    private RowEditor() {}
+
+    /** {@code planEdit} reads the definitions from the matcher that it gets, again after each concurrent change. */
+    public static void commitEdit(
+            ClusterFile file, OperatorClient client, String description, Function<NodeId, Edit> planEdit) {
+        CommandOutcome outcome = CommandOutcome.STALE_REVISION;
+        for (int count = 0; count < MAX_ATTEMPT_COUNT && outcome == CommandOutcome.STALE_REVISION; count++) {
+            Plan plan = client.callWithLeader(
+                    leader -> new Plan(DefinitionRevision.readRevision(file, leader), planEdit.apply(leader.node())));
+            DefinitionRevision revision = plan.revision();
+            Edit edit = plan.edit();
+            outcome = client.commitRequest(Requests.createOperatorCommand(edit.command(), revision));
+            if (outcome == CommandOutcome.OK) {
+                edit.afterCommit().run();
+                revision.saveAfterRowEdit();
+            }
+        }
+        OperatorClient.checkOutcome(outcome, description);
+    }
+}

@@ -1,0 +1,142 @@
+package io.holdfast.node;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.MachineProfile;
+import io.holdfast.config.Metrics;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.ReleaseVersion;
+import io.holdfast.engine.snapshot.SnapshotReader;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.NodeStoppedException;
+import io.holdfast.platform.logging.Logging;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node on the calling thread until SIGTERM, SIGINT or a failure. */
+final class NodeRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A worker's next task follows its last one more closely than a node's next message does. */
+    private static final double WORKER_SPIN_SHARE = 0.4;
+
+    /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
+    record Node(
+            Agent agent, Metrics metrics, Consumer<Runnable> shutdownRequest, BooleanSupplier isPlacementDeferred) {}
+
+    private NodeRunner() {}
+
+    /** Returns the exit code. An error before the node has started is thrown instead. */
+    static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
+        boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
+        long spinNs = (isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
+        boolean hasCorePerThread = MachineProfile.detectProfile(config.matchers(), config.gateways())
+                .hasCorePerThread();
+        EventLoop.Options options =
+                new EventLoop.Options(spinNs, hasCorePerThread ? (long) (spinNs * WORKER_SPIN_SHARE) : 0);
+        Certificates certificates = Certificates.readCertificates(config, nodeId, Instant.now());
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
+        try (EventLoop loop = new EventLoop(dataDirectory, options);
+                MonitoringServer server = new MonitoringServer(loop.getClock())) {
+            MonitoringServer.limitConnections(loop.getDescriptorBudget().getMaxMetricsConnectionCount());
+            server.startListening(config.metricsBindHost(), config.getMetricsPort(nodeId));
+            LOG.info(
+                    "starting {} on {}, process {}",
+                    nodeId,
+                    dataDirectory,
+                    ProcessHandle.current().pid());
+            if (config.compressesLinks()) {
+                SnapshotReader.loadCompressionLibrary();
+            }
+            if (!isMatcher) {
+                loop.enablePollPacing();
+            }
+            Node node = factory.apply(loop);
+            certificates.addMetrics(node.metrics());
+            addVersionMetrics(node.metrics(), config);
+            server.publishMetrics(node.metrics());
+            placeThreads(config, nodeId, loop, node);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
+            exitCode.complete(runLoop(loop, node.agent(), server));
+        } catch (UncheckedIOException e) {
+            throw new CommandException(RestartPolicy.selectExitCode(e, Duration.ZERO), String.valueOf(e.getMessage()));
+        } finally {
+            exitCode.complete(CommandException.FAILED);
+        }
+        return exitCode.join();
+    }
+
+    private static void addVersionMetrics(Metrics metrics, ClusterConfig config) {
+        metrics.addGauge("release", "1, with the release that this node runs.", "version", ReleaseVersion.getVersion())
+                .setValue(1);
+        metrics.addGauge("max_cluster_version", "The highest cluster version that this node supports.")
+                .setValue(config.maxClusterVersion());
+    }
+
+    /** A gateway gives up spinning when other processes need its core. The few matchers keep it. */
+    private static void placeThreads(ClusterConfig config, NodeId nodeId, EventLoop loop, Node node) {
+        boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
+        if ((isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).isZero()) {
+            return;
+        }
+        String host = isMatcher
+                ? config.matchers().get(nodeId.index()).host()
+                : config.gateways().get(nodeId.index()).host();
+        Metrics.Gauge gauge =
+                node.metrics().addGauge("cpu_contended", "1 while threads of this host often wait for a core.");
+        ThreadPlacement.startPlacing(
+                config,
+                host,
+                node.isPlacementDeferred(),
+                state -> loop.execute(() -> {
+                    boolean isContended = state == PlacementPolicy.State.CONTENDED;
+                    gauge.setValue(isContended ? 1 : 0);
+                    if (!isMatcher) {
+                        loop.setSpinEnabled(!isContended);
+                    }
+                }));
+    }
+
+    private static int runLoop(EventLoop loop, Agent agent, MonitoringServer server) {
+        long startNs = loop.getClock().getNanoTime();
+        try {
+            loop.run(nowNs -> {
+                server.recordIteration(nowNs);
+                return agent.doWork(nowNs);
+            });
+            LOG.info("stopped");
+            return 0;
+        } catch (RuntimeException e) {
+            if (e instanceof NodeStoppedException) {
+                LOG.error("stopped: {}", e.getMessage(), e.getCause());
+            } else {
+                LOG.error("stopped by an internal error", e);
+            }
+            return RestartPolicy.selectExitCode(
+                    e, Duration.ofNanos(loop.getClock().getNanoTime() - startNs));
+        }
+    }
+
+    /** Halts, because the JVM would report a clean shutdown after a signal as exit code 143. */
+    private static void shutDown(EventLoop loop, Node node, CompletableFuture<Integer> exitCode) {
+        loop.execute(() -> node.shutdownRequest().accept(loop::stop));
+        int status = exitCode.completeOnTimeout(
+                        CommandException.FAILED, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        Logging.flushAndStop();
+        Runtime.getRuntime().halt(status);
+    }
+}

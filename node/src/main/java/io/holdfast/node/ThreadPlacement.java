@@ -1,0 +1,143 @@
+package io.holdfast.node;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.control.Polling;
+import io.holdfast.node.PlacementPolicy.State;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a busy node's threads on their {@link CoreSets}. Otherwise Linux often queues a woken thread behind a running one
+ * for milliseconds, even while other cores are idle. See journal/thread-placement.md.
+ */
+public final class ThreadPlacement {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
+    private static final File THREAD_DIRECTORY = new File("/proc/self/task");
+
+    private final Path statisticsFile;
+    private final Consumer<State> listener;
+    private List<String> placedThreadIds = List.of();
+
+    private ThreadPlacement(Consumer<State> listener) throws IOException {
+        this.listener = listener;
+        statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
+    }
+
+    /** Call it on the thread of the node's main event loop. {@code listener} gets each new state on another thread. */
+    static void startPlacing(ClusterConfig config, String host, BooleanSupplier isDeferred, Consumer<State> listener) {
+        int matcherCount = countNodes(config.matchers().stream().map(MatcherConfig::host), host);
+        int gatewayCount = countNodes(config.gateways().stream().map(GatewayConfig::host), host);
+        try {
+            ThreadPlacement placement = new ThreadPlacement(listener);
+            Thread.ofPlatform()
+                    .name("thread-placement")
+                    .daemon()
+                    .start(() -> placement.placeForEver(matcherCount, gatewayCount, isDeferred));
+        } catch (IOException e) {
+            logFailure(e);
+        }
+    }
+
+    /** Moves this process's threads whose names start with {@code namePrefix} to the loop cores of a cluster on this host. */
+    public static void placeBesideLoops(ClusterConfig config, String namePrefix) {
+        List<String> threadIds = listThreadIds().stream()
+                .filter(threadId -> readName(threadId).startsWith(namePrefix))
+                .toList();
+        for (String threadId : threadIds) {
+            CoreSets.divideCores(
+                            CpuAffinity.getCores(0),
+                            config.matchers().size(),
+                            config.gateways().size())
+                    .ifPresent(sets -> CpuAffinity.setCores(Integer.parseInt(threadId), sets.loopCores()));
+        }
+    }
+
+    private static int countNodes(Stream<String> hosts, String host) {
+        return (int) hosts.filter(host::equals).count();
+    }
+
+    private static void logFailure(IOException cause) {
+        LOG.info("threads get no cores of their own, because {} is unreadable", cause.getMessage());
+    }
+
+    private void placeForEver(int matcherCount, int gatewayCount, BooleanSupplier isDeferred) {
+        List<Integer> allCores = CpuAffinity.getCores(0);
+        Optional<CoreSets> coreSets = CoreSets.divideCores(allCores, matcherCount, gatewayCount);
+        PlacementPolicy policy = new PlacementPolicy();
+        State state = State.IDLE;
+        try {
+            for (long[] previousNs = readStatisticsNs(); ; ) {
+                Polling.sleepFor(Duration.ofNanos(PlacementPolicy.SAMPLE_INTERVAL_NS));
+                long[] totalsNs = readStatisticsNs();
+                // One gateway alone would free too little by giving up its core.
+                double load = gatewayCount > 1 ? (double) countRunnableThreads() / Math.max(1, allCores.size()) : 0;
+                State newState = policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1], load);
+                if (newState == State.DEDICATED && coreSets.isPresent() && !isDeferred.getAsBoolean()) {
+                    placeNewThreads(coreSets.get()::selectCores);
+                } else if (!placedThreadIds.isEmpty()) {
+                    placedThreadIds = List.of();
+                    listThreadIds().forEach(threadId -> CpuAffinity.setCores(Integer.parseInt(threadId), allCores));
+                }
+                if (newState != state) {
+                    listener.accept(newState);
+                    if (newState == State.CONTENDED) {
+                        LOG.warn("the host is short of CPU, so threads get no cores of their own");
+                    }
+                }
+                state = newState;
+                previousNs = totalsNs;
+            }
+        } catch (IOException e) {
+            logFailure(e);
+        }
+    }
+
+    /** Returns the loop thread's total time on a core and in a run queue. */
+    private long[] readStatisticsNs() throws IOException {
+        return Arrays.stream(Files.readString(statisticsFile).split(" "), 0, 2)
+                .mapToLong(Long::parseLong)
+                .toArray();
+    }
+
+    private static int countRunnableThreads() throws IOException {
+        return Integer.parseInt(Files.readString(Path.of("/proc/loadavg")).split("[ /]", -1)[3]);
+    }
+
+    private void placeNewThreads(Function<String, List<Integer>> coresByName) {
+        List<String> threadIds = listThreadIds();
+        if (!threadIds.equals(placedThreadIds)) {
+            threadIds.forEach(threadId ->
+                    CpuAffinity.setCores(Integer.parseInt(threadId), coresByName.apply(readName(threadId))));
+        }
+        placedThreadIds = threadIds;
+    }
+
+    private static List<String> listThreadIds() {
+        return List.of(Objects.requireNonNullElse(THREAD_DIRECTORY.list(), new String[0]));
+    }
+
+    /** Returns an empty string if the thread has ended. */
+    private static String readName(String threadId) {
+        try {
+            return Files.readString(THREAD_DIRECTORY.toPath().resolve(threadId, "comm"))
+                    .strip();
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}

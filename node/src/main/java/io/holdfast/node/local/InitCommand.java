@@ -1,0 +1,55 @@
+package io.holdfast.node.local;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.file.ClusterGenerator;
+import io.holdfast.config.file.ClusterPlan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code holdfast init}. */
+@Command(name = "init", description = "Write the configuration files and secrets of a new cluster.")
+public final class InitCommand implements Runnable {
+    @Mixin
+    private final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Option(names = "--matchers", defaultValue = "3", paramLabel = "N", description = "1, 3, 5 or 7.")
+    private int matcherCount;
+
+    @Option(names = "--gateways", defaultValue = "2", paramLabel = "N", description = "Number of gateways.")
+    private int gatewayCount;
+
+    @Option(names = "--sessions", defaultValue = "20", paramLabel = "N", description = "Number of FIX sessions.")
+    private int sessionCount;
+
+    @Option(names = "--firms", defaultValue = "10", paramLabel = "N", description = "Firms that share the sessions.")
+    private int firmCount;
+
+    @Option(names = "--symbols", defaultValue = "100", paramLabel = "N", description = "Number of instruments.")
+    private int symbolCount;
+
+    @Option(names = "--base-port", defaultValue = "9000", paramLabel = "PORT", description = "First of 500 ports.")
+    private int basePort;
+
+    @Option(names = "--matcher-hosts", split = ",", paramLabel = "HOST", description = "Assigned round-robin.")
+    private List<String> matcherHosts = List.of(ClusterConfig.LOOPBACK_HOST);
+
+    @Option(names = "--gateway-hosts", split = ",", paramLabel = "HOST", description = "Assigned round-robin.")
+    private List<String> gatewayHosts = List.of(ClusterConfig.LOOPBACK_HOST);
+
+    @Override
+    public void run() {
+        ClusterPlan plan = new ClusterPlan(
+                matcherCount, gatewayCount, sessionCount, firmCount, symbolCount, basePort, matcherHosts, gatewayHosts);
+        Path configPath = ClusterGenerator.generateCluster(directoryOption.getPath(), plan);
+        boolean isLocal = Stream.concat(matcherHosts.stream(), gatewayHosts.stream())
+                .allMatch(ClusterConfig.LOOPBACK_HOST::equals);
+        String nextStep = isLocal
+                ? "Start the cluster on this machine with: holdfast local up --dir " + directoryOption.getPath()
+                : "See docs/operations.md for its deployment on several hosts.";
+        System.out.println("Wrote " + configPath + ". " + nextStep);
+    }
+}

@@ -1,0 +1,123 @@
+package io.holdfast.node.warmup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.gateway.GatewayNode;
+import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.loadgen.broker.BrokerFleet;
+import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.VenueDescription;
+import io.holdfast.platform.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs simulated brokers through a gateway, with reconnections, leader changes and an outage, so that the JIT compiles
+ * a node's code before real brokers, a failover or an outage wait for it. See journal/warm-up.md.
+ */
+final class VenueWarmUp {
+    private static final int MAX_IN_FLIGHT_COUNT = 1024;
+    private static final int RATE = 40_000;
+    private static final int RESTING_ORDER_COUNT = 2_000;
+    private static final double DISCONNECTS_PER_SECOND = 8;
+
+    /** The load under all leaders together, and again at the start of the outage. */
+    private static final Duration LOAD_DURATION = Duration.ofMillis(300);
+    /** Longer than a gateway lets a request wait, so that it sends pending notices and rejects. */
+    private static final Duration OUTAGE_DURATION = Duration.ofMillis(1200);
+
+    /** Until the gateway's next status, a matcher that has just started treats a leader change as the end of an outage. */
+    private static final Duration STATUS_DELAY = Duration.ofMillis(60);
+
+    private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(1);
+
+    private final WarmUpCluster cluster;
+    private final BrokerFleet brokers;
+    private @Nullable GatewayNode gateway;
+
+    /** What a warm-up has exercised. */
+    record Result(long failoverCount, long requestCount, long pendingNoticeCount, long resentMessageCount) {}
+
+    private VenueWarmUp(BooleanSupplier isCancelled) {
+        cluster = new WarmUpCluster(isCancelled);
+        brokers = new BrokerFleet(createLoad(cluster.config), /* runId= */ 1, /* groupCount= */ 1);
+    }
+
+    /**
+     * Runs on the calling thread, and opens no socket and no file.
+     *
+     * @throws java.util.concurrent.CancellationException as soon as {@code isCancelled} holds
+     */
+    static Result runWarmUp(int leaderChangeCount, BooleanSupplier isCancelled) {
+        return new VenueWarmUp(isCancelled).run(leaderChangeCount);
+    }
+
+    private Result run(int leaderChangeCount) {
+        cluster.startNode(
+                NodeId.ofGateway(0),
+                environment -> gateway = new GatewayNode(
+                        cluster.config,
+                        0,
+                        environment,
+                        MAX_IN_FLIGHT_COUNT,
+                        WarmUpCluster.MAX_BATCH_LENGTH,
+                        /* reserveBytes= */ 0));
+        cluster.simulator
+                .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
+                .start();
+        runUntilPhase(Phase.TIMED);
+        cluster.runFor(STATUS_DELAY);
+        for (int count = 0; count < leaderChangeCount; count++) {
+            cluster.changeLeader(/* isHandover= */ count % 2 == 0);
+            cluster.runFor(LOAD_DURATION.dividedBy(leaderChangeCount));
+        }
+        cluster.pauseMatchers();
+        cluster.runFor(LOAD_DURATION);
+        brokers.setLoadSuspended(true);
+        cluster.runFor(OUTAGE_DURATION);
+        cluster.resumeMatchers();
+        brokers.requestStop();
+        runUntilPhase(Phase.DONE);
+        GatewayMetrics metrics = requireNonNull(gateway).getMetrics();
+        return new Result(
+                metrics.failovers.getValue(),
+                metrics.requests.getValue(),
+                metrics.pendingNotices.getValue(),
+                metrics.resentMessages.getValue());
+    }
+
+    private void runUntilPhase(Phase phase) {
+        cluster.runUntil("phase=" + phase, () -> brokers.getPhase().hasReached(phase));
+    }
+
+    private static LoadOptions createLoad(ClusterConfig config) {
+        String host = config.gateways().getFirst().host();
+        int port = config.gateways().getFirst().fixPort();
+        List<BrokerEntry> entries = config.sessions().stream()
+                .map(session -> new BrokerEntry(
+                        session.senderCompId(),
+                        session.targetCompId(),
+                        session.firm(),
+                        NodeId.ofGateway(0).toString(),
+                        host,
+                        port,
+                        host,
+                        port,
+                        session.username(),
+                        WarmUpCluster.SECRET))
+                .toList();
+        return LoadOptions.builder(VenueDescription.of(entries, config.instruments(), config.sessions()))
+                .setRate(RATE)
+                .setWarmUp(Duration.ZERO)
+                .setDuration(MAX_LOAD_DURATION)
+                .setRestingOrderCount(RESTING_ORDER_COUNT)
+                .setMisbehavior(new Misbehavior(0, 0, 0, DISCONNECTS_PER_SECOND, 0, 0, 0))
+                .build();
+    }
+}

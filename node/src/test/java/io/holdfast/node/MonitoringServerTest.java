@@ -1,0 +1,119 @@
+package io.holdfast.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.node.local.PortReservation;
+import io.holdfast.platform.Clock;
+import io.holdfast.protocol.sbe.NodeState;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MonitoringServerTest {
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(1);
+
+    private final int port = ports.getBasePort();
+    private final Metrics metrics = new Metrics();
+    private final MonitoringServer server = new MonitoringServer(new Clock() {
+        @Override
+        public long getNanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public long getEpochNanos() {
+            return 0;
+        }
+    });
+    private volatile long nowNs;
+
+    @BeforeEach
+    void startServer() {
+        server.startListening("127.0.0.1", port);
+        server.publishMetrics(metrics);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+    }
+
+    @Test
+    void exportsEveryKindOfMetric() throws Exception {
+        metrics.addCounter("disconnects", "Closed.", "reason", "logout").add(2);
+        metrics.addCounter("disconnects", "Closed.", "reason", "timeout").increment();
+        metrics.addGauge("sessions", "Open.").setValue(7);
+        metrics.addGauge("damage", "Open.", "data", "log").setValue(3);
+        metrics.addGauge("damage", "Open.", "data", "reports").setValue(4);
+        Metrics.Histogram histogram = metrics.addHistogram("response_seconds", "Latency.");
+        histogram.recordDuration(32_000);
+        histogram.recordDuration(32_001);
+        histogram.recordDuration(Duration.ofMinutes(1).toNanos());
+
+        assertThat(fetchPath("/metrics").body())
+                .contains(
+                        "holdfast_disconnects_total{reason=\"logout\"} 2",
+                        "holdfast_disconnects_total{reason=\"timeout\"} 1",
+                        "holdfast_sessions 7",
+                        "holdfast_damage{data=\"log\"} 3",
+                        "holdfast_damage{data=\"reports\"} 4",
+                        "holdfast_response_seconds_bucket{le=\"3.2E-5\"} 1",
+                        "holdfast_response_seconds_bucket{le=\"8.388608\"} 2",
+                        "holdfast_response_seconds_count 3",
+                        "holdfast_node_state{state=\"recovering\"} 1");
+    }
+
+    @Test
+    void separatesHealthFromReadiness() throws Exception {
+        nowNs = Duration.ofMinutes(1).toNanos();
+        server.recordIteration(nowNs);
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
+        metrics.setNodeState(NodeState.FOLLOWER);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
+
+        nowNs = Duration.ofMinutes(2).toNanos();
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(503);
+        assertThat(fetchPath("/ready").body()).isEqualTo("stalled\n");
+    }
+
+    @Test
+    void failsReadinessOfNodeThatIsNotServing() throws Exception {
+        metrics.setNodeState(NodeState.LEADER);
+        metrics.setServing(false);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
+        metrics.setServing(true);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
+
+        nowNs = Duration.ofSeconds(2).toNanos();
+        assertThat(fetchPath("/ready").body()).isEqualTo("not serving\n");
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void failsScrapeWhileEventLoopIsStalled() throws Exception {
+        metrics.setNodeState(NodeState.LEADER);
+        nowNs = Duration.ofSeconds(6).toNanos();
+        assertThat(fetchPath("/metrics").statusCode()).isEqualTo(500);
+
+        server.recordIteration(nowNs);
+        assertThat(fetchPath("/metrics").body()).contains("holdfast_node_state{state=\"leader\"} 1");
+    }
+
+    private HttpResponse<String> fetchPath(String path) throws Exception {
+        try (HttpClient client =
+                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.holdfast.records;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.control.Output;
+import io.holdfast.control.Output.Row;
+import io.holdfast.fix.venue.RegulatoryFieldWriter;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.FixVersion;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportEncoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The columns of a report, which the export and the audit trail share. */
+final class ReportRows {
+    /** A JSON string, so that no parser rounds it, and a CSV number. */
+    record Price(long units) {
+        @JsonValue
+        @Override
+        public String toString() {
+            return units == 0 ? "0" : InstrumentsFile.formatPrice(units);
+        }
+    }
+
+    private ReportRows() {}
+
+    static List<String> listExportColumns() {
+        UnsafeBuffer emptyReport = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+        new ReportEncoder().wrapAndApplyHeader(emptyReport, 0, new MessageHeaderEncoder());
+        Row row = createExportRow(
+                new SessionIdentity("", "", "", FixVersion.FIX_4_4, /* isDropCopy= */ false, /* isVenueWide= */ false),
+                new ReportDecoder().wrapAndApplyHeader(emptyReport, 0, new MessageHeaderDecoder()));
+        return List.copyOf(row.getValues().keySet());
+    }
+
+    static Row createExportRow(SessionIdentity owner, ReportDecoder report) {
+        Row row = new Row()
+                .addValue("time", Output.formatTime(report.transactTimeNs()))
+                .addValue("session", owner.senderCompId())
+                .addValue("firm", owner.firm());
+        return addReportValues(row, report);
+    }
+
+    static Row addReportValues(Row row, ReportDecoder decoder) {
+        return row.addValue("kind", formatEnum(decoder.kind()))
+                .addValue("request_type", formatEnum(decoder.requestType()))
+                .addValue("inbound_seq_num", Math.abs(decoder.inboundSeqNum()))
+                .addValue("exec_type", formatCode(decoder.execType()))
+                .addValue("ord_status", formatCode(decoder.ordStatus()))
+                .addValue("reason", formatEnum(decoder.reason()))
+                .addValue("cl_ord_id", decoder.clOrdId())
+                .addValue("orig_cl_ord_id", decoder.origClOrdId())
+                .addValue("symbol", decoder.symbol())
+                .addValue("account", decoder.account())
+                .addValue("order_id", decoder.orderId())
+                .addValue("exec_id", decoder.execId())
+                .addValue("trade_id", decoder.tradeId())
+                .addValue("side", formatCode(decoder.side()))
+                .addValue("order_type", formatEnum(decoder.orderType()))
+                .addValue("time_in_force", formatEnum(decoder.timeInForce()))
+                .addValue("price", new Price(decoder.price()))
+                .addValue("order_quantity", decoder.orderQuantity())
+                .addValue("cumulative_quantity", decoder.cumulativeQuantity())
+                .addValue("leaves_quantity", decoder.leavesQuantity())
+                .addValue("last_quantity", decoder.lastQuantity())
+                .addValue("last_price", new Price(decoder.lastQuantity() == 0 ? 0 : decoder.lastPrice()))
+                .addValue("average_price", new Price(decoder.averagePrice()))
+                .addValue("regulatory_fields", formatRegulatoryFields(decoder));
+    }
+
+    /** Joins the fields with {@code |}, and escapes that character and the backslash within a value. */
+    private static String formatRegulatoryFields(ReportDecoder report) {
+        return RegulatoryFieldWriter.listFields(report).stream()
+                .map(field -> field.replace("\\", "\\\\").replace("|", "\\|"))
+                .collect(Collectors.joining("|"));
+    }
+
+    static String formatEnum(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    static String formatCode(byte code) {
+        return code == 0 ? "" : Character.toString(Byte.toUnsignedInt(code));
+    }
+}

@@ -1,0 +1,114 @@
+package io.holdfast.records;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import io.holdfast.control.Output;
+import io.holdfast.control.Output.Row;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.time.Month;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes rows as UTF-8, each with the same columns in the same order. */
+final class RowWriter {
+    private static final String MONTH_NAMES = Stream.of(Month.values())
+            .map(month -> month + "|" + month.name().substring(0, 3))
+            .collect(Collectors.joining("|"));
+
+    /**
+     * Text that a spreadsheet would run as a formula, or turn into a date or another number. An apostrophe is included,
+     * so that removing one always gives the original.
+     */
+    private static final Pattern INTERPRETED_TEXT = Pattern.compile(
+            String.join(
+                    "|",
+                    "[=+@'\\s\\p{Cc}-].*",
+                    "true|false",
+                    "(?!(0|[1-9]\\d{0,10})\\z)[(\\p{Sc} -]*[\\d.][\\d.,:/%e+ )\\p{Sc}-]*([ap]m)?",
+                    "(?=.*\\d)[\\d., /-]*(" + MONTH_NAMES + ")[\\d.,: /-]*"),
+            Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+    private static final int ROWS_PER_ERROR_CHECK = 4096;
+
+    enum Format {
+        CSV,
+        JSONL
+    }
+
+    private final Format format;
+    private final PrintStream stream;
+    private final JsonGenerator generator;
+    private final Matcher interpretedText = INTERPRETED_TEXT.matcher("");
+    private long rowCount;
+
+    RowWriter(Format format, List<String> columns, PrintStream stream) {
+        this.format = format;
+        this.stream = stream;
+        // Some locales also split cells at a semicolon, unless it is quoted.
+        ObjectMapper mapper = format == Format.CSV
+                ? new CsvMapper().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
+                : new ObjectMapper();
+        try {
+            generator = mapper.disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .createGenerator((OutputStream) stream)
+                    .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+            if (format == Format.CSV) {
+                writeCells(columns);
+            } else {
+                generator.setRootValueSeparator(null);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void writeRow(Row row) {
+        try {
+            if (format == Format.CSV) {
+                writeCells(row.getValues().values());
+            } else {
+                generator.writeObject(row.getValues());
+                generator.writeRaw('\n');
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (++rowCount % ROWS_PER_ERROR_CHECK == 0) {
+            Output.requireOpen(stream);
+        }
+    }
+
+    void finishOutput() {
+        try {
+            generator.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Output.requireOpen(stream);
+    }
+
+    private void writeCells(Collection<? extends @Nullable Object> cells) throws IOException {
+        generator.writeStartArray();
+        for (Object cell : cells) {
+            if (cell instanceof Number || cell instanceof ReportRows.Price) {
+                generator.writeNumber(cell.toString());
+            } else {
+                String text = Objects.toString(cell, "");
+                generator.writeString(interpretedText.reset(text).matches() ? "'" + text : text);
+            }
+        }
+        generator.writeEndArray();
+    }
+}

@@ -1,0 +1,176 @@
+package io.holdfast.testbed;
+
+import io.holdfast.config.file.ClusterGenerator;
+import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.TlsFiles;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.loadgen.options.VenueDescription;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.platform.FileStatus;
+import io.holdfast.platform.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+
+/** A new cluster in a directory of its own. Closing it, or the end of this process, removes its processes and data. */
+public final class TemporaryCluster implements AutoCloseable {
+    /** Bounds a start or a catch-up, including the replay of a long log. */
+    public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+
+    private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Path directory;
+    private final LocalCluster nodes;
+
+    /** The nodes are detached, so Ctrl-C reaches only this process. */
+    private final Thread shutdownHook = new Thread(this::removeCluster);
+
+    private volatile boolean keepsDirectory;
+    private boolean isRemoved;
+
+    /**
+     * Writes the cluster's files into a new directory under {@code parentDirectory}, and starts nothing.
+     *
+     * @param settings tables to append to cluster.toml
+     */
+    public TemporaryCluster(Path parentDirectory, ClusterPlan plan, String settings, boolean usesTls) {
+        try {
+            directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "holdfast-");
+            Path configFile = ClusterGenerator.generateCluster(directory, plan);
+            Files.writeString(configFile, settings + (usesTls ? TlsFiles.SETTINGS : ""), StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create a cluster in " + parentDirectory + ": " + e, e);
+        }
+        if (usesTls) {
+            TlsFiles.writeKeyStore(directory);
+        }
+        nodes = new LocalCluster(directory);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    public static Path getDefaultParentDirectory() {
+        return Path.of(System.getProperty("java.io.tmpdir"));
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public LocalCluster getNodes() {
+        return nodes;
+    }
+
+    public List<NodeId> listMatchers() {
+        return nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
+    }
+
+    public List<NodeId> listGateways() {
+        return nodes.getConfig().listNodes(NodeId.Kind.GATEWAY);
+    }
+
+    public VenueDescription readVenue() {
+        return VenueDescription.readDirectory(directory);
+    }
+
+    public ProcessHandle getProcess(NodeId node) {
+        return nodes.findProcess(node).orElseThrow(() -> new CommandException(node + " is not running"));
+    }
+
+    /** Starts every stopped node and waits until all serve. */
+    public void startAll() {
+        synchronized (this) {
+            checkNotRemoved();
+            nodes.startAll();
+        }
+        nodes.waitUntilReady(RECOVERY_TIMEOUT);
+    }
+
+    /** Starts the matchers alone, and does not wait. */
+    public synchronized void startMatchers() {
+        checkNotRemoved();
+        nodes.startNodes(listMatchers());
+    }
+
+    /** Starts {@code node} unless it runs, and does not wait. */
+    public synchronized void startNode(NodeId node) {
+        checkNotRemoved();
+        nodes.startNode(node);
+    }
+
+    /** Waits until {@code matcher} serves and has applied what the leader had committed one poll earlier. */
+    public void waitUntilCaughtUp(NodeId matcher) {
+        long startNs = System.nanoTime();
+        long targetIndex = Long.MAX_VALUE;
+        while (System.nanoTime() - startNs < RECOVERY_TIMEOUT.toNanos()) {
+            ClusterStatus status = nodes.getClient().queryMatchers();
+            NodeStatus replica = status.nodes().get(matcher.index());
+            Optional<NodeStatus> leader = status.findLeader();
+            if (replica.isServing() && replica.term() == status.getTerm() && replica.appliedIndex() >= targetIndex) {
+                return;
+            }
+            if (nodes.findProcess(matcher).isEmpty()) {
+                throw new CommandException(matcher + " exited while it was catching up");
+            }
+            targetIndex = leader.map(NodeStatus::commitIndex).orElse(Long.MAX_VALUE);
+            Polling.sleepFor(CATCH_UP_POLL_INTERVAL);
+        }
+        throw new CommandException(matcher + " has not caught up after " + RECOVERY_TIMEOUT.toSeconds() + " s");
+    }
+
+    /** Returns what {@code node} has logged in all its starts. */
+    public String readLog(NodeId node) {
+        Path log = nodes.getLogFile(node);
+        try {
+            return FileStatus.isPresent(log) ? Files.readString(log, StandardCharsets.ISO_8859_1) : "";
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + log + ": " + e, e);
+        }
+    }
+
+    /** Returns the regular files below the data directory of {@code node}, sorted. */
+    public List<Path> listDataFiles(NodeId node) {
+        try (Stream<Path> paths = Files.walk(nodes.getDataDirectory(node))) {
+            return paths.filter(FileStatus::isRegularFile).sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the files of " + node + ": " + e, e);
+        }
+    }
+
+    /** Leaves the data and the logs on disk when the processes are removed. */
+    public void keepDirectory() {
+        keepsDirectory = true;
+    }
+
+    @Override
+    public void close() {
+        removeCluster();
+        nodes.close();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+
+    /** The main thread goes on while the shutdown hook runs, and must not start a node after it. */
+    private void checkNotRemoved() {
+        if (isRemoved) {
+            throw new CommandException("interrupted");
+        }
+    }
+
+    private synchronized void removeCluster() {
+        isRemoved = true;
+        nodes.killAll();
+        if (!keepsDirectory) {
+            IoUtil.delete(directory.toFile(), true);
+        }
+    }
+}

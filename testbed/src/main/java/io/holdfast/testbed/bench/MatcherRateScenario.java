@@ -1,0 +1,91 @@
+package io.holdfast.testbed.bench;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.warmup.WarmUpThread;
+import io.holdfast.platform.NodeId;
+import io.holdfast.testbed.TemporaryCluster;
+import io.holdfast.testbed.driver.MatcherLoad;
+import io.holdfast.testbed.driver.PhaseResult;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** Runs a {@link RateSearch} on the matchers, without gateways and FIX. See journal/matcher-rate.md. */
+final class MatcherRateScenario {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final TemporaryCluster cluster;
+    private final MatcherLoad load;
+    private final Figures figures;
+    private final ResourceUsage usage;
+
+    private MatcherRateScenario(TemporaryCluster cluster, MatcherLoad load, Figures figures) {
+        this.cluster = cluster;
+        this.load = load;
+        this.figures = figures;
+        usage = new ResourceUsage(cluster);
+    }
+
+    static void runSearch(Bench bench, Figures figures) {
+        TemporaryCluster cluster = bench.startMatchersAlone();
+        LocalCluster nodes = cluster.getNodes();
+        ClusterConfig config = nodes.getClusterFile().readDefinitions();
+        // Under load the warm-up would last into the trials.
+        Polling.waitUntil(
+                () -> cluster.listMatchers().stream()
+                        .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(config, cluster.readLog(matcher))),
+                TemporaryCluster.RECOVERY_TIMEOUT);
+
+        try (MatcherLoad load = new MatcherLoad(config, nodes::getDataDirectory, bench.options.testbed.getSeed())) {
+            new MatcherRateScenario(cluster, load, figures).measureRates(bench.options);
+        }
+    }
+
+    private void measureRates(BenchOptions options) {
+        load.placeRestingOrders(options.testbed.getRestingOrderCount(), TemporaryCluster.RECOVERY_TIMEOUT);
+        cluster.listMatchers().forEach(cluster::waitUntilCaughtUp);
+        // The first reading loads the classes of a node's HTTP server, which must not happen in a trial.
+        cluster.listMatchers().forEach(usage::readMetrics);
+        load.runPhase(options.testbed.getRate(), options.warmUp);
+
+        long rate = RateSearch.searchRate(options, this::runTrial);
+        checkFinalState();
+        usage.addStateFigures(figures);
+        figures.addFigure("orders_per_s", (double) rate, Target.atLeast(1_200_000));
+    }
+
+    private RateSearch.Verdict runTrial(String name, long rate, Duration duration) {
+        long startTerm = cluster.getNodes().getClient().queryMatchers().getTerm();
+        HopTimes hopTimes = new HopTimes(cluster, cluster.listMatchers());
+        hopTimes.startMeasuring();
+        PhaseResult result = load.runPhase((double) rate, duration);
+        hopTimes.stopMeasuring();
+
+        Figures trial = figures.createGroup(name);
+        trial.addDiagnostic("answers_per_s", result.getAnswersPerSecond());
+        trial.addTrialFigure("p50_ms", result.getLatencyMs(50), !result.isOverloaded());
+        trial.addTrialFigure("p99_ms", result.getLatencyMs(99), !result.isOverloaded());
+        hopTimes.addMatcherFigures(trial);
+        trial.addDiagnostic("new_terms", (double)
+                (cluster.getNodes().getClient().queryMatchers().getTerm() - startTerm));
+        return result.isOverloaded()
+                ? RateSearch.Verdict.OVERLOADED
+                : RateSearch.judgeLatency(result.getLatencyMs(50), result.getLatencyMs(99));
+    }
+
+    /** The last fills can still be on their way when the last answer arrives. */
+    private void checkFinalState() {
+        if (!Polling.waitUntil(load::areTradesBalanced, REPORT_TIMEOUT)) {
+            throw new CommandException("the buyers' fills differ from the sellers'");
+        }
+        for (NodeId matcher : cluster.listMatchers()) {
+            LongSupplier restingCount = () -> (long) usage.readMetric(matcher, "holdfast_resting_orders");
+            if (!Polling.waitUntil(() -> restingCount.getAsLong() == load.countOpenOrders(), REPORT_TIMEOUT)) {
+                throw new CommandException(matcher + " has " + restingCount.getAsLong()
+                        + " resting orders, but the reports leave " + load.countOpenOrders() + " open");
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.holdfast.testbed.driver;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.control.CommandException;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Runs a driver in the place of each gateway of a new cluster, each on its own thread. Every method throws a {@link
+ * CommandException} after a wrong or missing answer.
+ */
+public final class MatcherLoad implements AutoCloseable {
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
+
+    private record Driver(EventLoop loop, GatewayLoad load) {}
+
+    private final List<Driver> drivers = new ArrayList<>();
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("driver-", 0).daemon().factory());
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
+
+    /** {@code config} includes the sessions and instruments. The gateways' data directories are formatted. */
+    public MatcherLoad(ClusterConfig config, Function<NodeId, Path> dataDirectories, long seed) {
+        if (config.sessions().size() < config.gateways().size()) {
+            throw new CommandException("--sessions is " + config.sessions().size()
+                    + "; expected at least one for each of " + config.gateways().size() + " gateways");
+        }
+        SplittableRandom random = new SplittableRandom(seed);
+        for (NodeId node : config.listNodes(NodeId.Kind.GATEWAY)) {
+            EventLoop loop = new EventLoop(dataDirectories.apply(node), EventLoop.Options.BLOCKING);
+            GatewayLoad load = new GatewayLoad(config, node.index(), loop, random.split());
+            drivers.add(new Driver(loop, load));
+            threads.execute(() -> {
+                try (loop) {
+                    loop.run(new GatewayDriver(config, node, loop, load));
+                } catch (RuntimeException e) {
+                    failure.complete("the driver of " + node + " stopped: " + e);
+                }
+            });
+        }
+    }
+
+    /** Waits for a leader, logs the sessions on and fills the book. Must precede {@link #runPhase}. */
+    public void placeRestingOrders(int orderCount, Duration timeout) {
+        callDrivers(load -> load.placeRestingOrders(orderCount), timeout);
+    }
+
+    /** Sends {@code rate} requests per second for {@code duration}, and waits for every answer. */
+    public PhaseResult runPhase(double rate, Duration duration) {
+        return callDrivers(load -> load.startPhase(rate, duration), duration.plus(ANSWER_TIMEOUT)).stream()
+                .reduce(PhaseResult::mergeWith)
+                .orElseThrow();
+    }
+
+    /** Returns how many orders are open according to the reports so far. */
+    public long countOpenOrders() {
+        return sumCounters(AnswerChecker::getOpenOrderCount);
+    }
+
+    /** Tells whether every fill so far has a counterpart with the same trade ID, price and quantity. */
+    public boolean areTradesBalanced() {
+        return sumCounters(AnswerChecker::getTradeChecksum) == 0;
+    }
+
+    @Override
+    public void close() {
+        drivers.forEach(driver -> driver.loop().stop());
+        threads.close();
+    }
+
+    private long sumCounters(Function<AnswerChecker, Long> counter) {
+        return callDrivers(load -> CompletableFuture.completedFuture(counter.apply(load.getChecker())), ANSWER_TIMEOUT)
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** Calls {@code action} on the thread of each driver, and waits for the results. */
+    private <T> List<T> callDrivers(Function<GatewayLoad, CompletableFuture<T>> action, Duration timeout) {
+        List<CompletableFuture<T>> results = drivers.stream()
+                .map(driver -> CompletableFuture.completedFuture(driver.load()).thenComposeAsync(action, driver.loop()))
+                .toList();
+        CompletableFuture<Void> completion = CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.anyOf(completion, failure)
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (failure.isDone() || !completion.isDone()) {
+            throw new CommandException(failure.getNow("requests have no answer after " + timeout.toSeconds() + " s"));
+        }
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+}
