@@ -34,6 +34,7 @@ public final class BrokerSocket implements ConnectionHandler {
     private final ByteQueue inputBytes;
     private SocketListener listener;
     private @Nullable OutputQueue output;
+    private @Nullable Object attachment;
     private int reservedBytes;
     private long arrivalNs;
     private long backPressureStartNs;
@@ -60,6 +61,13 @@ public final class BrokerSocket implements ConnectionHandler {
     public void setListener(SocketListener listener) {
         releaseBytes(reservedBytes);
         this.listener = listener;
+    }
+
+    /** Stores state that must outlast a change of the listener. Returns the previous attachment, or null. */
+    public @Nullable Object replaceAttachment(Object nextAttachment) {
+        Object previous = attachment;
+        attachment = nextAttachment;
+        return previous;
     }
 
     public String getRemoteHost() {

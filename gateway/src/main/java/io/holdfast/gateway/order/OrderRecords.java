@@ -14,7 +14,9 @@ final class OrderRecords {
 
     private static final int OWNER_AND_REFERENCE_COUNT = 0;
     private static final int ORDER_ID = 1;
+    /** Without an OrderID, pendingSeqNum. */
     private static final int AVERAGE_PRICE = 2;
+
     private static final int QUANTITIES = 3;
     /** OPEN_BIT and LeavesQty, or finishTimeNs. The lowest byte is the OrdStatus. */
     private static final int STATUS = 4;
@@ -130,7 +132,8 @@ final class OrderRecords {
     void readState(int order, OrderState state) {
         long status = getField(order, STATUS);
         state.orderId = getOrderId(order);
-        state.averagePrice = getField(order, AVERAGE_PRICE);
+        state.averagePrice = state.orderId == 0 ? 0 : getField(order, AVERAGE_PRICE);
+        state.pendingSeqNum = state.orderId == 0 ? getField(order, AVERAGE_PRICE) : 0;
         state.orderQuantity = (int) (getField(order, QUANTITIES) >>> Integer.SIZE);
         state.cumulativeQuantity = (int) getField(order, QUANTITIES);
         state.leavesQuantity = isOpen(order) ? (int) (status >>> Byte.SIZE) : 0;
@@ -143,7 +146,7 @@ final class OrderRecords {
                 ? Math.max(0, state.finishTimeNs + ORD_STATUS_MASK) & ~ORD_STATUS_MASK
                 : OPEN_BIT | (long) state.leavesQuantity << Byte.SIZE;
         setField(order, ORDER_ID, state.orderId);
-        setField(order, AVERAGE_PRICE, state.averagePrice);
+        setField(order, AVERAGE_PRICE, state.orderId == 0 ? state.pendingSeqNum : state.averagePrice);
         setField(order, QUANTITIES, (long) state.orderQuantity << Integer.SIZE | state.cumulativeQuantity);
         setField(order, STATUS, progress | (state.ordStatus & ORD_STATUS_MASK));
     }

@@ -11,4 +11,7 @@ public final class OrderState {
 
     /** The log time of the report, which is kept once the order has finished: its ClOrdIDs belong to that trading day. */
     long finishTimeNs;
+
+    /** The inbound MsgSeqNum of an order that awaits its acknowledgement, and so has no OrderID yet. */
+    long pendingSeqNum;
 }

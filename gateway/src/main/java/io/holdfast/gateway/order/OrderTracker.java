@@ -315,8 +315,7 @@ public final class OrderTracker {
         boolean isAmendment =
                 type == RequestType.CANCEL || (type == RequestType.REPLACE && request.possDup() != Flag.TRUE);
         if (isAmendment && known && state.leavesQuantity > 0) {
-            amendments.addAmendment(
-                    type == RequestType.CANCEL, request.inboundSeqNum(), state.orderId, cache.getOrderHandle(origKey));
+            amendments.addAmendment(type == RequestType.CANCEL, request.inboundSeqNum(), state);
         }
     }
 
@@ -452,6 +451,7 @@ public final class OrderTracker {
         state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
         state.ordStatus = PENDING_NEW;
         state.finishTimeNs = 0;
+        state.pendingSeqNum = request.inboundSeqNum();
     }
 
     /** Returns the key of the order that a cancel or replace names, whose OrigClOrdID is wrapped. */
@@ -478,7 +478,7 @@ public final class OrderTracker {
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */
-    static long readKey(OrderCache cache, ReportDecoder report) {
+    private static long readKey(OrderCache cache, ReportDecoder report) {
         int offset = report.limit() + ReportDecoder.clOrdIdHeaderLength();
         return cache.computeKey(report.buffer(), offset, report.skipClOrdId());
     }

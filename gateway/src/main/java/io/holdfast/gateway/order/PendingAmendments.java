@@ -1,15 +1,14 @@
 package io.holdfast.gateway.order;
 
 import io.holdfast.gateway.buffer.ByteBudget;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** One connection's cancels and replaces that have a pending notice and no outcome, by the order that they name. */
+/** One epoch's cancels and replaces that have a pending notice and no outcome, by the order that they name. */
 public final class PendingAmendments {
     public static final byte NOT_PENDING = 0;
-
-    /** Orders with an OrderID are open, which bounds them. Nothing bounds the orders that are pending themselves. */
-    private static final int MAX_UNRESOLVED_COUNT = 8192;
 
     private static final byte EXEC_TYPE_NEW = '0';
     private static final byte EXEC_TYPE_TRADE = 'F';
@@ -19,57 +18,75 @@ public final class PendingAmendments {
 
     private final ByteBudget budget;
 
-    // From an order's key to the inbound number of its last such request. A handle's key is odd, an OrderID's even.
+    // From an order's key to the inbound number of its last such request. The key is the OrderID or, until the
+    // acknowledgement, the order's negated inbound number.
     private Long2LongHashMap cancels = new Long2LongHashMap(0);
     private Long2LongHashMap replaces = new Long2LongHashMap(0);
-    private int unresolvedCount;
     private long usedBytes;
     private long lastSeqNum;
     private long answeredSeqNum;
 
-    /** The amendments count against {@code budget} until they are cleared. Few are kept while it is exhausted. */
+    /** The reports through this one answer the requests of earlier epochs, whose inbound numbers may be unrelated. */
+    private long logonReportIndex;
+
+    /** Those of the epoch before a sequence reset on the same connection, until their outcomes are sent. */
+    private @Nullable PendingAmendments previous;
+
+    /** The amendments count against {@code budget} until {@link #releaseBudget}. Few are kept while it is exhausted. */
     public PendingAmendments(ByteBudget budget) {
         this.budget = budget;
     }
 
-    public void clearAmendments() {
-        cancels = new Long2LongHashMap(0);
-        replaces = new Long2LongHashMap(0);
-        unresolvedCount = 0;
-        lastSeqNum = 0;
-        budget.addBytes(-usedBytes);
-        usedBytes = 0;
+    /** {@code previous} is null unless the connection has had an earlier epoch. */
+    public void startEpoch(long logonReportIndex, @Nullable PendingAmendments previous) {
+        this.logonReportIndex = logonReportIndex;
+        this.previous = previous == null || previous.isEmpty() ? null : previous;
+    }
+
+    /** Called at the end of the epoch. The amendments stay readable for the connection's next epoch. */
+    public void releaseBudget() {
+        addUsedBytes(-usedBytes);
     }
 
     public boolean isEmpty() {
-        return lastSeqNum == 0;
+        return lastSeqNum == 0 && previous == null;
     }
 
-    /** {@code orderId} is 0 if no report has shown the order that has {@code orderHandle} in the cache. */
-    void addAmendment(boolean isCancel, long inboundSeqNum, long orderId, int orderHandle) {
+    void addAmendment(boolean isCancel, long inboundSeqNum, OrderState order) {
         Long2LongHashMap seqNums = isCancel ? cancels : replaces;
-        long key = orderId == 0 ? toHandleKey(orderHandle) : orderId << 1;
-        if (seqNums.containsKey(key) || tryReserveEntry(orderId)) {
-            seqNums.put(key, inboundSeqNum);
-            lastSeqNum = inboundSeqNum;
+        long key = order.orderId == 0 ? -order.pendingSeqNum : order.orderId;
+        if (!seqNums.containsKey(key)) {
+            if (usedBytes >= budget.limitSize(Integer.MAX_VALUE)) {
+                return;
+            }
+            addUsedBytes(ENTRY_BYTES);
         }
+        seqNums.put(key, inboundSeqNum);
+        lastSeqNum = inboundSeqNum;
     }
 
     /** Takes note of the next report, and returns the OrdStatus that replaces its own, or {@link #NOT_PENDING}. */
-    public byte onReport(ReportDecoder report, long inboundSeqNum, OrderCache cache) {
+    public byte onReport(long reportIndex, ReportDecoder report) {
+        if (reportIndex > logonReportIndex) {
+            previous = null;
+            // A mass query outlasts its epoch, so its number may be from before a reset.
+            return applyReport(report, Messages.isQuery(report.requestType()) ? 0 : report.inboundSeqNum());
+        }
+        byte previousStatus = previous == null ? NOT_PENDING : previous.onReport(reportIndex, report);
+        byte status = applyReport(report, /* inboundSeqNum= */ 0);
+        return status == NOT_PENDING || previousStatus == OrderTracker.PENDING_CANCEL ? previousStatus : status;
+    }
+
+    /** {@code inboundSeqNum} is positive only if {@code report} answers that request of this epoch. */
+    private byte applyReport(ReportDecoder report, long inboundSeqNum) {
         answeredSeqNum = Math.max(answeredSeqNum, inboundSeqNum);
         if (answeredSeqNum >= lastSeqNum) {
             clearAmendments();
-        }
-        if (isEmpty() || report.orderId() == 0) {
             return NOT_PENDING;
         }
-        // After the acknowledgement, the handle may be one that a rejected order had.
-        boolean isAcknowledgement = report.execType() == EXEC_TYPE_NEW;
-        long handleKey = toHandleKey(isAcknowledgement ? cache.getOrderHandle(OrderTracker.readKey(cache, report)) : 0);
-        report.sbeRewind();
-        boolean isCancelPending = resolveOrder(cancels, report.orderId(), handleKey) > answeredSeqNum;
-        boolean isReplacePending = resolveOrder(replaces, report.orderId(), handleKey) > answeredSeqNum;
+        boolean isCancelPending = updateEntry(cancels, report, inboundSeqNum);
+        boolean isReplacePending = updateEntry(replaces, report, inboundSeqNum);
+        addUsedBytes(Math.min(0, (long) ENTRY_BYTES * (cancels.size() + replaces.size()) - usedBytes));
         if (report.execType() != EXEC_TYPE_TRADE || report.leavesQuantity() == 0) {
             return NOT_PENDING;
         }
@@ -78,26 +95,31 @@ public final class PendingAmendments {
                 : isReplacePending ? OrderTracker.PENDING_REPLACE : NOT_PENDING;
     }
 
-    private boolean tryReserveEntry(long orderId) {
-        if (usedBytes >= budget.limitSize(Integer.MAX_VALUE)
-                || (orderId == 0 && unresolvedCount++ >= MAX_UNRESOLVED_COUNT)) {
+    /** Keeps the entry of the report's order, under its OrderID, only if it is still pending, and tells whether it is. */
+    private boolean updateEntry(Long2LongHashMap seqNums, ReportDecoder report, long inboundSeqNum) {
+        long unacknowledgedSeqNum = inboundSeqNum > 0 ? seqNums.remove(-inboundSeqNum) : 0;
+        if (report.orderId() == 0) {
             return false;
         }
-        usedBytes += ENTRY_BYTES;
-        budget.addBytes(ENTRY_BYTES);
-        return true;
-    }
-
-    private static long toHandleKey(int orderHandle) {
-        return (long) orderHandle << 1 | 1;
-    }
-
-    /** Moves the entry of a handle to its OrderID, and returns the order's inbound number, or 0. */
-    private static long resolveOrder(Long2LongHashMap seqNums, long orderId, long handleKey) {
-        long seqNum = Math.max(seqNums.remove(handleKey), seqNums.get(orderId << 1));
-        if (seqNum != 0) {
-            seqNums.put(orderId << 1, seqNum);
+        long seqNum = Math.max(
+                seqNums.remove(report.orderId()), report.execType() == EXEC_TYPE_NEW ? unacknowledgedSeqNum : 0);
+        if (seqNum > answeredSeqNum) {
+            seqNums.put(report.orderId(), seqNum);
         }
-        return seqNum;
+        return seqNum > answeredSeqNum;
+    }
+
+    private void clearAmendments() {
+        if (lastSeqNum != 0) {
+            cancels = new Long2LongHashMap(0);
+            replaces = new Long2LongHashMap(0);
+            lastSeqNum = 0;
+            releaseBudget();
+        }
+    }
+
+    private void addUsedBytes(long byteCount) {
+        usedBytes += byteCount;
+        budget.addBytes(byteCount);
     }
 }

@@ -644,8 +644,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (amendments.isEmpty() || report.sessionId() != entry.getSessionId()) {
             return PendingAmendments.NOT_PENDING;
         }
-        return amendments.onReport(
-                report, reportIndex > grant.lastReportIndex() ? report.inboundSeqNum() : 0, orders.getCache());
+        return amendments.onReport(reportIndex, report);
     }
 
     private long getDurableInboundSeqNum() {

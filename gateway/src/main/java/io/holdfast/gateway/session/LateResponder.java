@@ -162,7 +162,7 @@ final class LateResponder {
             return;
         }
         if (!orders.getAmendments().isEmpty()) {
-            orders.getAmendments().onReport(answer, answer.inboundSeqNum(), orders.getCache());
+            orders.getAmendments().onReport(outbound.getReportIndex() + 1, answer);
         }
         requestBytes.wrap(answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
         outbound.sendUnstoredMessage(requestBytes);

@@ -219,7 +219,7 @@ final class ReportedOrders implements Fetch {
 
     void releaseOrders() {
         cache.releaseOrders();
-        amendments.clearAmendments();
+        amendments.releaseBudget();
         if (refusedReplaces != null) {
             refusedReplaces.releaseBudget();
             refusedReplaces = null;

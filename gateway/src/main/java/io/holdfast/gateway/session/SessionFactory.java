@@ -120,6 +120,9 @@ public final class SessionFactory {
             orders.setOwner(session);
             metrics.preloadedLogons.increment();
         }
+        PendingAmendments amendments = orders.getAmendments();
+        Object previous = logon.socket().replaceAttachment(amendments);
+        amendments.startEpoch(logon.grant().lastReportIndex(), (PendingAmendments) previous);
         return orders;
     }
 

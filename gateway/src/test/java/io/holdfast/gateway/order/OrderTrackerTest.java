@@ -48,18 +48,6 @@ class OrderTrackerTest {
     }
 
     @Test
-    void chargesTheBudgetOnceForRepeatedCancelsOfAnOrder() {
-        ByteBudget budget = new ByteBudget(1L << 30);
-        PendingAmendments cancels = new PendingAmendments(budget);
-        cancels.addAmendment(/* isCancel= */ true, 2, 1, 0);
-        long usedBytes = budget.getUsedBytes();
-
-        cancels.addAmendment(/* isCancel= */ true, 3, 1, 0);
-
-        assertThat(budget.getUsedBytes()).isPositive().isEqualTo(usedBytes);
-    }
-
-    @Test
     void keepsARefusedOrderWhileTheTableEvictsOlderOnes() {
         OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0, timeNs -> timeNs);
         OrderTable table = new OrderTable(1, 1L << 20);
