@@ -20,7 +20,6 @@ class PlantedBugTest {
     private static final int MAX_SEED = 2000;
     private static final String BATCH_APPLIER = "io.holdfast.engine.BatchApplier";
     private static final String MATCHING_PACKAGE = "io.holdfast.engine.matching";
-    private static final String REQUEST_HANDLER = MATCHING_PACKAGE + ".RequestHandler";
 
     private static final MutatingClassLoader.Mutation BLIND_RESUBMISSION = new MutatingClassLoader.Mutation(
             "io.holdfast.gateway.cluster.ClusterClient",
@@ -122,7 +121,7 @@ class PlantedBugTest {
         assertThat(runMutated(
                                 LateCopySeedSearch.class,
                                 noNoticeOrderId,
-                                skipClOrdIdAgeCheck(REQUEST_HANDLER),
+                                skipClOrdIdAgeCheck(MATCHING_PACKAGE + ".clordid.ClOrdIdResolver"),
                                 skipClOrdIdAgeCheck(MATCHING_PACKAGE + ".RequestValidator"))
                         .apply("^REPORT_OUT_OF_ORDER.* 150=4 "))
                 .isNotEmpty();
@@ -131,7 +130,7 @@ class PlantedBugTest {
     @Test
     void findsLateCopyThatIsNeverRejected() throws ReflectiveOperationException {
         MutatingClassLoader.Mutation noReject = new MutatingClassLoader.Mutation(
-                REQUEST_HANDLER,
+                MATCHING_PACKAGE + ".OrderCommands",
                 "ReportWriter.reportAnswer",
                 code -> code.invokestatic(
                         ClassDesc.of(MATCHING_PACKAGE, "DroppedLateReject"),

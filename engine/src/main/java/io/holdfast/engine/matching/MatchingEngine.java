@@ -1,6 +1,8 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
+import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.OpenOrderSampler;
 import io.holdfast.engine.matching.order.Request;
@@ -41,6 +43,7 @@ public final class MatchingEngine {
     private final OrderMatcher matcher;
     private final SweepScheduler sweeps;
     private final StatusPublisher statusPublisher;
+    private final OrderCommands commands;
     private final RequestHandler handler;
     private final VenueControls controls;
     private final InstrumentMerger instrumentMerger;
@@ -78,7 +81,10 @@ public final class MatchingEngine {
         matcher = new OrderMatcher(state, closer, sweeps, reports, limits.maxCountedMakers());
         RequestValidator validator = new RequestValidator(state, quota);
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
-        handler = new RequestHandler(state, validator, closer, matcher, sweeps, statusPublisher, reports);
+        ClOrdIdResolver resolver = state.createResolver(closer::applyBarriers);
+        ClOrdIdRecorder recorder = state.createRecorder(resolver);
+        commands = new OrderCommands(state, resolver, recorder, validator, closer, matcher, sweeps, reports);
+        handler = new RequestHandler(state, resolver, recorder, commands, validator, sweeps, statusPublisher, reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
@@ -285,8 +291,8 @@ public final class MatchingEngine {
             handler.handleRequest(request);
         }
         matcher.matchTaker(quantum);
-        handler.overtakenMassCancel.cancelOrders(request, quantum);
-        return !matcher.hasTaker() && !handler.overtakenMassCancel.isRunning();
+        commands.overtakenMassCancel.cancelOrders(request, quantum);
+        return !matcher.hasTaker() && !commands.overtakenMassCancel.isRunning();
     }
 
     /**
@@ -448,7 +454,7 @@ public final class MatchingEngine {
     }
 
     private void requireFinishedRequest() {
-        if (isRequestUnanswered || matcher.hasTaker() || handler.overtakenMassCancel.isRunning()) {
+        if (isRequestUnanswered || matcher.hasTaker() || commands.overtakenMassCancel.isRunning()) {
             throw new IllegalStateException(
                     "the request with inboundSeqNum " + request.inboundSeqNum + " is unfinished");
         }

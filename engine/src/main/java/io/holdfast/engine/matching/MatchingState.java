@@ -9,6 +9,8 @@ import io.holdfast.engine.matching.bulk.CancelBarriers;
 import io.holdfast.engine.matching.bulk.SelfTradeCancels;
 import io.holdfast.engine.matching.bulk.SweepQueue;
 import io.holdfast.engine.matching.clordid.ClOrdIdChains;
+import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
+import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
 import io.holdfast.engine.matching.clordid.ClOrdIds;
 import io.holdfast.engine.matching.clordid.HeldCancelTargets;
 import io.holdfast.engine.matching.clordid.RefusedClOrdIds;
@@ -86,6 +88,15 @@ final class MatchingState {
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
+    }
+
+    ClOrdIdResolver createResolver(ClOrdIdResolver.BarrierApplier barrierApplier) {
+        return new ClOrdIdResolver(
+                rules, counters, orders, clOrdIds, positions, heldCancelTargets, lostOrderIds, barrierApplier);
+    }
+
+    ClOrdIdRecorder createRecorder(ClOrdIdResolver resolver) {
+        return new ClOrdIdRecorder(rules, counters, orders, sessionOrders, clOrdIds, positions, resolver);
     }
 
     boolean isAtOpenOrderLimit(int sessionId) {
