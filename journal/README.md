@@ -383,7 +383,7 @@ One bug each: its symptom, cause, fix and test.
 - [The reserve file's held cancels overtook those of a lost journal](bugs/bug-reserve-overtakes-lost-journal.md)
 - [The reserve for cancels restricted a firm that held a fifth of the disk budget](bugs/bug-reserve-restricts-light-firm.md)
 - [One firm's reserves took a budget from 85% to 95%](bugs/bug-reserves-exhaust-the-budget.md)
-- [A fill lacks its pending status after a reset on the connection](bugs/bug-reset-drops-pending-status.md)
+- [A fill lacks its pending status after a reset on the connection](bugs/bug-124-fill-lacks-pending-status.md)
 - [Failed Logons after a scheduled reset reached the old numbers](bugs/bug-reset-refused-after-failed-logons.md)
 - [Cancel-on-disconnect never fired after a restore from before a retirement](bugs/bug-restore-across-retirement.md)
 - [After a restore from before `add-gateway`, held cancels missed the backup gateway](bugs/bug-restore-forgets-added-gateway.md)
