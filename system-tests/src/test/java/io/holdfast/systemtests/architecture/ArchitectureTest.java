@@ -78,7 +78,7 @@ class ArchitectureTest {
                 "control: admin config engine platform protocol",
                 "node: admin config consensus control engine fix gateway loadgen matcher platform protocol",
                 "records: config consensus control engine fix platform protocol",
-                "testbed: config control fix gateway loadgen node platform protocol records"
+                "testbed: config control engine fix gateway loadgen node platform protocol records"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
         checkDependencies(ROOT_PACKAGE, module, allowedModules);
