@@ -1398,6 +1398,12 @@
 
   <!-- Controls, auctions, order terms and supervision: template IDs 440 to 479. -->
 
+  <!-- The only command of its entry. The agreed time has skipped an interval, which does not count towards a reconnect timeout. -->
+  <sbe:message name="ClockStep" id="440" sinceVersion="5">
+    <field name="startTimeNs" id="1" type="int64"/>
+    <field name="endTimeNs" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- Overload: template IDs 480 to 499. -->
 
   <!-- Order history on disk: template IDs 500 to 519. -->

@@ -3,9 +3,11 @@ package io.holdfast.engine;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
+import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
@@ -58,12 +60,16 @@ final class CommandApplier {
     }
 
     /** Applies what the time of an entry causes, before its commands. */
-    void startEntry(long timestampNs, boolean hasCommands) {
+    void startEntry(long timestampNs, DirectBuffer buffer, int offset, int length) {
+        boolean hasCommands = length > 0;
+        // The timestamp of such an entry includes the step, which its command has yet to add to the deadlines.
+        boolean isClockStep = length >= Messages.LENGTH_PREFIX_SIZE + Messages.HEADER_LENGTH
+                && Messages.getTemplateId(buffer, offset + Messages.LENGTH_PREFIX_SIZE) == ClockStepDecoder.TEMPLATE_ID;
         long dayStartNs = state.dayCloser.getDayStartNs();
         if (hasCommands) {
             state.matching.getControls().advanceTime(timestampNs);
         }
-        if (hasCommands && state.movingSessions.startEntry(timestampNs)) {
+        if (hasCommands && !isClockStep && state.movingSessions.startEntry(timestampNs)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
@@ -82,6 +88,8 @@ final class CommandApplier {
         budget.chargeOperations(OPERATIONS_PER_COMMAND);
         switch (templateId) {
             case TickDecoder.TEMPLATE_ID -> runBackgroundStep(timestampNs);
+            case ClockStepDecoder.TEMPLATE_ID ->
+                applyClockStep(new ClockStepDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case RegisterClientDecoder.TEMPLATE_ID ->
                 registerClient(new RegisterClientDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ClientLostDecoder.TEMPLATE_ID ->
@@ -203,6 +211,12 @@ final class CommandApplier {
         state.closedDays.sealDays(command.sealedDayCount(), timestampNs);
         state.closedDays.raiseArchivedCount(command.archivedDayCount());
         state.reclaimer.onArchiveAdvanced(state.closedDays.getArchivedPosition());
+    }
+
+    private void applyClockStep(ClockStepDecoder command, long timestampNs) {
+        budget.chargeOperations(OPERATIONS_PER_SCAN);
+        state.movingSessions.skipInterval(command.startTimeNs(), Math.min(command.endTimeNs(), timestampNs));
+        state.movingSessions.startEntry(timestampNs);
     }
 
     private void registerClient(RegisterClientDecoder command) {

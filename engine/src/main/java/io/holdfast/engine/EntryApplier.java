@@ -51,7 +51,7 @@ final class EntryApplier {
         DirectBuffer buffer = pipeline.getBuffer();
         budget.startStep();
         if (!isEntryStarted) {
-            commands.startEntry(timestampNs, length > 0);
+            commands.startEntry(timestampNs, buffer, offset, length);
             isEntryStarted = true;
         }
         while (appliedLength < length) {

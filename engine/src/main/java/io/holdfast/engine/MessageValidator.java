@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
+import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
@@ -84,6 +85,7 @@ public final class MessageValidator {
                 RegisterClientDecoder.class,
                 ClientLostDecoder.class,
                 TickDecoder.class,
+                ClockStepDecoder.class,
                 RefuseStatusJobsDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,

@@ -45,7 +45,12 @@ final class LogClock {
 
     /** Returns {@link ReplicatedLog#NO_TIME} until a majority has been heard. */
     long getAgreedTimeNs(long nowNs) {
-        if (!updateAgreement(nowNs)) {
+        updateAgreement(nowNs);
+        return computeAgreedTimeNs(nowNs);
+    }
+
+    private long computeAgreedTimeNs(long nowNs) {
+        if (!hasAgreement) {
             return ReplicatedLog.NO_TIME;
         }
         long ownTimeNs = clock.getEpochNanos();
@@ -63,7 +68,11 @@ final class LogClock {
 
     /** Returns the timestamp for the leader's next entry. */
     long getNextTimestampNs(long nowNs) {
-        long timeNs = getAgreedTimeNs(nowNs);
+        // A proposer has just checked the agreed time for a step, so a periodic update that is only just due must wait.
+        if (isUpdateDue || nowNs - updatedNs >= 2 * replica.config.timing().getStatusIntervalNs()) {
+            updateAgreement(nowNs);
+        }
+        long timeNs = computeAgreedTimeNs(nowNs);
         long lastNs = replica.log.getLastTimestampNs();
         return hasAgreement && lastNs - timeNs > MAX_FREEZE_NS ? timeNs : Math.max(timeNs, lastNs);
     }

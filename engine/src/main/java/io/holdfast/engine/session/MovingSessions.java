@@ -2,6 +2,8 @@ package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -20,6 +22,10 @@ public final class MovingSessions {
     private static final long OVERDUE = -1;
 
     private final LongTable rows;
+    /** Holds the time of the last entry with commands, or 0 while clock steps still count towards a timeout. */
+    private final LongTable lastEntryTime;
+
+    private final ActiveVersion version;
     private final SessionDirectory directory;
     private final IntPredicate isServed;
     private final IntConsumer cancelOnDisconnect;
@@ -31,11 +37,18 @@ public final class MovingSessions {
         this.directory = directory;
         this.cancelOnDisconnect = cancelOnDisconnect;
         rows = new LongTable(memory, "moving-sessions", 1);
+        lastEntryTime = new LongTable(memory, "moving-sessions.entry-time", 1);
+        version = new ActiveVersion(memory);
     }
 
     /** Fires the deadlines that the entry's time has reached. Returns true if it has scanned the sessions. */
     public boolean startEntry(long timestampNs) {
         entryTimeNs = timestampNs;
+        if (compensatesClockSteps()) {
+            // A backward step shows in the timestamps themselves.
+            shiftDeadlines(Math.min(0, timestampNs - lastEntryTime.getValue(0, 0)));
+            lastEntryTime.setValue(0, 0, timestampNs);
+        }
         long nextDeadlineNs = rows.getValue(NEXT_DEADLINE_ROW, 0);
         if (nextDeadlineNs == NOT_MOVING || timestampNs < nextDeadlineNs) {
             return false;
@@ -54,6 +67,17 @@ public final class MovingSessions {
             }
         }
         return true;
+    }
+
+    /**
+     * Postpones the deadlines by the part of a forward clock step that no earlier entry has passed. So a step counts once, even
+     * if several leaders log it.
+     */
+    public void skipInterval(long startTimeNs, long endTimeNs) {
+        long lastEntryTimeNs = lastEntryTime.getValue(0, 0);
+        if (lastEntryTimeNs != 0) {
+            shiftDeadlines(Math.max(0, endTimeNs - Math.max(startTimeNs, lastEntryTimeNs)));
+        }
     }
 
     /** Applies the policy of a session that has no connection, unless its deadline is still ahead. */
@@ -88,6 +112,22 @@ public final class MovingSessions {
         rows.setValue(FIRST_SESSION_ROW + sessionId, 0, NOT_MOVING);
         rows.addValue(MOVING_COUNT_ROW, 0, -1);
         return true;
+    }
+
+    private boolean compensatesClockSteps() {
+        return version.isAtLeast(ClusterVersion.V5);
+    }
+
+    private void shiftDeadlines(long deltaNs) {
+        if (deltaNs == 0 || rows.getValue(NEXT_DEADLINE_ROW, 0) == NOT_MOVING) {
+            return;
+        }
+        rows.addValue(NEXT_DEADLINE_ROW, 0, deltaNs);
+        for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
+            if (getDeadlineNs(sessionId) > NOT_MOVING) {
+                rows.addValue(FIRST_SESSION_ROW + sessionId, 0, deltaNs);
+            }
+        }
     }
 
     private long getDeadlineNs(int sessionId) {

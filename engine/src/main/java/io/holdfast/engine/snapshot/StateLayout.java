@@ -31,6 +31,7 @@ public final class StateLayout {
                 store.header store.mark-passes venue
                 """);
         addRegions(new Region(1, ClusterVersion.V4), "held-requests.lost-epochs venue.day-start");
+        addRegions(new Region(1, ClusterVersion.V5), "moving-sessions.entry-time");
         addRegions(new Region(1, ClusterVersion.V2), """
                 budget.quota change-set.header change-set.rows cluster-version held-requests.applied
                 held-requests.applied.free-nodes held-requests.applied.lists held-requests.applied.nodes

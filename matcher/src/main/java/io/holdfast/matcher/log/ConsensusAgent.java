@@ -52,7 +52,13 @@ public final class ConsensusAgent implements Agent {
         this.engine = engine;
         this.knownGateways = knownGateways;
         long nowNs = environment.getClock().getNanoTime();
-        proposer = new EntryProposer(log, maxEntryLength, engine::confirmProposal, commands::releaseBytes, metrics);
+        proposer = new EntryProposer(
+                log,
+                new ClockStepDetector(log::getAgreedTimeNs, environment.getClock()::getNanoTime),
+                maxEntryLength,
+                engine::confirmProposal,
+                commands::releaseBytes,
+                metrics);
         engine.attachLog(log, proposer);
         gatewayReader = commands.createReader(new GatewayEvents());
         liveness = new GatewayLiveness(config.gateways().size(), nowNs);

@@ -45,6 +45,7 @@ final class EntryProposer implements EngineProxy.Listener {
     private final BatchInterval entryInterval =
             new BatchInterval(ENTRIES_PER_COMMIT, MIN_ENTRY_INTERVAL_NS, MAX_ENTRY_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
     private final ReplicatedLog log;
+    private final ClockStepDetector clockSteps;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
     private final IntConsumer onBytesReleased;
@@ -72,11 +73,13 @@ final class EntryProposer implements EngineProxy.Listener {
 
     EntryProposer(
             ReplicatedLog log,
+            ClockStepDetector clockSteps,
             int maxEntryLength,
             LongLongConsumer onEngineEntryProposed,
             IntConsumer onBytesReleased,
             Metrics metrics) {
         this.log = log;
+        this.clockSteps = clockSteps;
         this.maxEntryLength = maxEntryLength;
         this.onEngineEntryProposed = onEngineEntryProposed;
         this.onBytesReleased = onBytesReleased;
@@ -122,6 +125,15 @@ final class EntryProposer implements EngineProxy.Listener {
         advanceFlowWindow(nowNs);
         removeAppliedEntries(nowNs);
         int entryCount = 0;
+        clockSteps.pollClocks(nowNs);
+        // The step must precede every command whose timestamp includes it.
+        if (clockSteps.hasPendingStep() && canLogClockStep(activeVersion)) {
+            if (!proposeEntry(clockSteps.getEntry(), 0, clockSteps.getEntry().capacity(), nowNs)) {
+                return 0;
+            }
+            clockSteps.clearPendingStep();
+            entryCount++;
+        }
         if (!engineEntry.isEmpty()
                 && proposeEntry(
                         engineEntry.getBuffer(), engineEntry.getFirstOffset(), engineEntry.getFirstLength(), nowNs)) {
@@ -142,6 +154,10 @@ final class EntryProposer implements EngineProxy.Listener {
     /** Returns when commands that wait only for the end of the interval become due. */
     long getWakeUpNs(long nowNs) {
         return commands.isEmpty() || nowNs >= nextEntryNs ? Long.MAX_VALUE : nextEntryNs;
+    }
+
+    private boolean canLogClockStep(int activeVersion) {
+        return activeVersion >= ClusterVersion.V5 && (role == Role.LEADER || role == Role.CANDIDATE);
     }
 
     private boolean isEntryDue(long nowNs) {

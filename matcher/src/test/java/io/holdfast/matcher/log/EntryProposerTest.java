@@ -24,6 +24,7 @@ class EntryProposerTest {
     private int activeVersion = ClusterVersion.V2;
     private final EntryProposer proposer = new EntryProposer(
             log.toLog(),
+            new ClockStepDetector(() -> nowNs, () -> nowNs),
             MAX_ENTRY_LENGTH,
             indexesByEntryNumber::put,
             byteCount -> releasedBytes += byteCount,

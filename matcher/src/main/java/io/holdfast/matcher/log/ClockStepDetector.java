@@ -1,0 +1,73 @@
+package io.holdfast.matcher.log;
+
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ClockStepEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Detects forward steps of the agreed time against the monotonic clock. A follower does so too, because the leader may fail
+ * before it has logged a step. See journal/decisions/clock-steps.md.
+ */
+final class ClockStepDetector {
+    /** The agreed time moves by up to 100 ms without any step, between this matcher's clock and a peer's. */
+    private static final long MIN_STEP_NS = 250_000_000;
+
+    private static final int COMMAND_LENGTH = Messages.HEADER_LENGTH + ClockStepEncoder.BLOCK_LENGTH;
+
+    private final LongSupplier agreedTimeNs;
+    private final LongSupplier monotonicTimeNs;
+    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Messages.LENGTH_PREFIX_SIZE + COMMAND_LENGTH]);
+    private final ClockStepEncoder command = new ClockStepEncoder();
+
+    // Bounds on the last agreed time minus the monotonic time. The thread may be descheduled between the two readings.
+    private long minOffsetNs = Long.MIN_VALUE;
+    private long maxOffsetNs = Long.MAX_VALUE;
+
+    private long pendingStepNs;
+
+    ClockStepDetector(LongSupplier agreedTimeNs, LongSupplier monotonicTimeNs) {
+        this.agreedTimeNs = agreedTimeNs;
+        this.monotonicTimeNs = monotonicTimeNs;
+        entry.putInt(0, COMMAND_LENGTH);
+        command.wrapAndApplyHeader(entry, Messages.LENGTH_PREFIX_SIZE, new MessageHeaderEncoder());
+    }
+
+    /** {@code nowNs} is a monotonic time that was read before this call. */
+    void pollClocks(long nowNs) {
+        long timeNs = agreedTimeNs.getAsLong();
+        if (timeNs == ReplicatedLog.NO_TIME) {
+            return;
+        }
+        long newMinOffsetNs = timeNs - monotonicTimeNs.getAsLong();
+        long newMaxOffsetNs = timeNs - nowNs;
+        if (newMinOffsetNs - MIN_STEP_NS >= maxOffsetNs) {
+            addStep(newMinOffsetNs - maxOffsetNs, timeNs);
+        } else if (newMaxOffsetNs + MIN_STEP_NS <= minOffsetNs) {
+            addStep(newMaxOffsetNs - minOffsetNs, timeNs);
+        }
+        minOffsetNs = newMinOffsetNs;
+        maxOffsetNs = newMaxOffsetNs;
+    }
+
+    boolean hasPendingStep() {
+        return pendingStepNs >= MIN_STEP_NS;
+    }
+
+    /** Returns the log entry that holds the ClockStep of the pending step. */
+    DirectBuffer getEntry() {
+        return entry;
+    }
+
+    void clearPendingStep() {
+        pendingStepNs = 0;
+    }
+
+    private void addStep(long stepNs, long timeNs) {
+        pendingStepNs = Math.max(0, pendingStepNs + stepNs);
+        command.startTimeNs(timeNs - pendingStepNs).endTimeNs(timeNs);
+    }
+}
