@@ -409,6 +409,12 @@
            description="How far from the reference price an order may trade, or 0 for no band"/>
     <field name="referencePrice" id="10" type="int64" sinceVersion="3"
            description="A changed value replaces the price of the last trade"/>
+    <field name="resetsReferencePrice" id="11" type="Flag" sinceVersion="5"
+           description="Whether an unchanged referencePrice does so too"/>
+    <field name="activeReferencePrice" id="12" type="int64" sinceVersion="5"
+           description="Only in a listing: the centre of the band in force, or 0 without a band"/>
+    <field name="isReferencePriceCarriedOver" id="13" type="Flag" sinceVersion="5"
+           description="Only in a listing: whether activeReferencePrice was set before the last close"/>
     <data name="symbol" id="8" type="Text"/>
   </sbe:message>
 

@@ -58,6 +58,15 @@ public record InstrumentDefinition(
 
     /** Writes a DefineInstrument without a fingerprint, which always applies, and returns its length, header included. */
     public int encodeCommand(MutableDirectBuffer buffer, int offset) {
+        return encodeMessage(buffer, offset, Flag.FALSE);
+    }
+
+    /** Writes a command that centres the band on its reference price even if that equals the committed one. */
+    public int encodeReferencePriceReset(MutableDirectBuffer buffer, int offset) {
+        return encodeMessage(buffer, offset, Flag.TRUE);
+    }
+
+    private int encodeMessage(MutableDirectBuffer buffer, int offset, Flag resetsReferencePrice) {
         DefineInstrumentEncoder encoder = new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
                 .fileFingerprint(0)
@@ -69,6 +78,9 @@ public record InstrumentDefinition(
                 .halted(Messages.toFlag(halted))
                 .bandBasisPoints(band.basisPoints())
                 .referencePrice(band.referencePrice())
+                .resetsReferencePrice(resetsReferencePrice)
+                .activeReferencePrice(0)
+                .isReferencePriceCarriedOver(Flag.FALSE)
                 .symbol(symbol);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }

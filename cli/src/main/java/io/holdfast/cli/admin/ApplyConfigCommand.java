@@ -4,6 +4,7 @@ import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.ConfigLock;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.DefinitionChanges;
+import io.holdfast.control.operator.DefinitionChanges.ReferencePriceScope;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.RowChange;
 import java.util.ArrayList;
@@ -25,6 +26,15 @@ public final class ApplyConfigCommand extends AdminCommand {
             description = "Also apply rows that may undo a later command, or that change a password.")
     private boolean isOverwrite;
 
+    @Option(
+            names = "--reference-prices",
+            paramLabel = "SCOPE",
+            defaultValue = "untraded",
+            description =
+                    "Where reference_price replaces the price of the last trade: 'changed' if the file has a new price,"
+                            + " 'untraded' also if that trade precedes the last close, or 'all'.")
+    private ReferencePriceScope referencePriceScope = ReferencePriceScope.UNTRADED;
+
     private record Result(DefinitionChanges changes, List<String> conflicts) {}
 
     /** The output can be long, and a pager that blocks it must not keep the lock from a halt. */
@@ -36,7 +46,7 @@ public final class ApplyConfigCommand extends AdminCommand {
     }
 
     private Result applyFiles(ClusterFile file, OperatorClient client) {
-        DefinitionChanges changes = DefinitionChanges.findChanges(client, file);
+        DefinitionChanges changes = DefinitionChanges.findChanges(client, file, referencePriceScope);
         List<String> conflicts = new ArrayList<>(isOverwrite ? List.of() : changes.findReversals());
         if (isDryRun) {
             conflicts.addAll(changes.findConflicts(client));

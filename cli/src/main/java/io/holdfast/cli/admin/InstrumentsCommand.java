@@ -1,6 +1,7 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.ListedInstrument;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.RestrictionsFile;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class InstrumentsCommand {
     private InstrumentsCommand() {}
 
-    private static Row createRow(InstrumentDefinition instrument) {
+    private static Row createRow(InstrumentDefinition instrument, OptionalLong activePrice) {
         Map<String, String> columns = InstrumentsFile.toRow(instrument);
         return new Row()
                 .addValue("symbol", instrument.symbol())
@@ -44,15 +46,18 @@ public final class InstrumentsCommand {
                 .addValue("max_quantity", instrument.maxQuantity())
                 .addValue("halted", instrument.halted())
                 .addValue("band_percent", columns.get("band_percent"))
-                .addValue("reference_price", columns.get("reference_price"));
+                .addValue(
+                        "reference_price",
+                        activePrice.isPresent() ? InstrumentsFile.formatPrice(activePrice.getAsLong()) : null)
+                .addValue("configured_reference_price", columns.get("reference_price"));
     }
 
     @Command(name = "list", description = "Print the committed instruments.")
     static final class ListInstruments extends AdminCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            output.printRows(client.listInstruments().stream()
-                    .map(InstrumentsCommand::createRow)
+            output.printRows(client.listInstrumentStates().stream()
+                    .map(listed -> createRow(listed.definition(), listed.activeReferencePrice()))
                     .toList());
         }
     }
@@ -87,15 +92,18 @@ public final class InstrumentsCommand {
                 String verb,
                 Function<Optional<InstrumentDefinition>, InstrumentDefinition> change) {
             RowEditor.commitEdit(file, client, "the change of " + symbol, leader -> {
-                Optional<InstrumentDefinition> current = client.listInstruments(leader).stream()
-                        .filter(committed -> committed.symbol().equals(symbol))
+                Optional<ListedInstrument> current = client.listInstrumentStates(leader).stream()
+                        .filter(committed -> committed.definition().symbol().equals(symbol))
                         .findFirst();
-                InstrumentDefinition instrument = change.apply(current);
+                InstrumentDefinition instrument = change.apply(current.map(ListedInstrument::definition));
+                long definedPrice = instrument.band().referencePrice();
+                OptionalLong activePrice = current.map(ListedInstrument::activeReferencePrice)
+                        .orElse(definedPrice > 0 ? OptionalLong.of(definedPrice) : OptionalLong.empty());
                 if (instrument.needsVersion3()) {
                     client.requireVersion3("a price band");
                 }
                 return new RowEditor.Edit(Requests.encodeDefinition(instrument::encodeCommand), () -> {
-                    output.printResult(verb + " " + symbol + ".", createRow(instrument));
+                    output.printResult(verb + " " + symbol + ".", createRow(instrument, activePrice));
                     if (FileStatus.isPresent(file.instrumentsPath())) {
                         if (current.isPresent()) {
                             InstrumentsFile.putColumn(file.instrumentsPath(), instrument, "halted");

@@ -4,11 +4,13 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ControlDefinitions;
 import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.ListedInstrument;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.ArrayList;
@@ -24,27 +26,51 @@ import java.util.stream.Collectors;
  *
  * @param rows the changed sessions, instruments, firms and calendar, in that order
  * @param unlistedSessions enabled sessions that the file lacks; they keep their orders and history, so they stay
+ * @param keptPriceCount the instruments outside {@code scope} that keep another reference price than the file's
  */
 public record DefinitionChanges(
-        List<RowChange> rows, List<String> unlistedSessions, DefinitionRevision revision, ClusterConfig config) {
+        List<RowChange> rows,
+        List<String> unlistedSessions,
+        DefinitionRevision revision,
+        ClusterConfig config,
+        ReferencePriceScope scope,
+        int keptPriceCount) {
+    /** The instruments whose band returns to the file's reference price. Each scope includes the one before. */
+    public enum ReferencePriceScope {
+        /** Those whose price differs from the last committed row's. */
+        CHANGED,
+        /** Those without a trade since the last close. */
+        UNTRADED,
+        ALL;
+
+        boolean includesInstrument(ListedInstrument instrument) {
+            return this == ALL || (this == UNTRADED && instrument.isReferencePriceCarriedOver());
+        }
+    }
+
     private static final int MAX_CONFLICTS_IN_ERROR = 10;
     private static final String REVERSAL_ADVICE = ", so correct the row or run 'apply-config --overwrite'";
 
     /** The caller holds the lock of the files until it has applied the result. */
-    public static DefinitionChanges findChanges(OperatorClient client, ClusterFile file) {
+    public static DefinitionChanges findChanges(OperatorClient client, ClusterFile file, ReferencePriceScope scope) {
         ClusterConfig config = file.readDefinitions();
         return client.callWithLeader(
-                leader -> findChanges(client, DefinitionRevision.readRevision(file, leader), config));
+                leader -> findChanges(client, DefinitionRevision.readRevision(file, leader), config, scope));
     }
 
     private static DefinitionChanges findChanges(
-            OperatorClient client, DefinitionRevision revision, ClusterConfig config) {
+            OperatorClient client, DefinitionRevision revision, ClusterConfig config, ReferencePriceScope scope) {
+        if (scope == ReferencePriceScope.ALL && revision.leader().activeVersion() < ClusterVersion.V5) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "'--reference-prices all' needs cluster version 5, which begins once every node runs this release");
+        }
         NodeId matcher = revision.leader().node();
         Map<String, SessionDefinition> committedSessions = new LinkedHashMap<>();
         client.listSessions(matcher)
                 .forEach(session -> committedSessions.put(session.definition().senderCompId(), session.definition()));
-        Map<String, InstrumentDefinition> committedInstruments = client.listInstruments(matcher).stream()
-                .collect(Collectors.toMap(InstrumentDefinition::symbol, Function.identity()));
+        Map<String, ListedInstrument> committedInstruments = client.listInstrumentStates(matcher).stream()
+                .collect(Collectors.toMap(listed -> listed.definition().symbol(), Function.identity()));
         List<RowChange> rows = new ArrayList<>();
         for (SessionDefinition session : config.sessions()) {
             SessionDefinition committed = committedSessions.remove(session.senderCompId());
@@ -52,10 +78,18 @@ public record DefinitionChanges(
                 rows.add(RowChange.ofSession(committed, session));
             }
         }
+        int keptPriceCount = 0;
         for (InstrumentDefinition instrument : config.instruments()) {
-            InstrumentDefinition committed = committedInstruments.get(instrument.symbol());
-            if (!instrument.equals(committed)) {
-                rows.add(RowChange.ofInstrument(committed, instrument));
+            ListedInstrument committed = committedInstruments.get(instrument.symbol());
+            if (committed == null) {
+                rows.add(RowChange.ofInstrument(null, instrument));
+            } else if (committed.hasMovedFrom(instrument) && scope.includesInstrument(committed)) {
+                rows.add(RowChange.ofReferencePriceReset(committed, instrument));
+            } else {
+                keptPriceCount += committed.hasMovedFrom(instrument) ? 1 : 0;
+                if (!instrument.equals(committed.definition())) {
+                    rows.add(RowChange.ofInstrument(committed.definition(), instrument));
+                }
             }
         }
         if (config.hasVersion3Definition()) {
@@ -69,7 +103,9 @@ public record DefinitionChanges(
                         .map(SessionDefinition::senderCompId)
                         .toList(),
                 revision,
-                config);
+                config,
+                scope,
+                keptPriceCount);
     }
 
     public static void checkNewSession(OperatorClient client, SessionDefinition session) {
@@ -146,8 +182,8 @@ public record DefinitionChanges(
         try {
             outcome = changeSet.commitRows(client, revision);
             if (outcome != CommandOutcome.OK) {
-                DefinitionChanges remaining =
-                        client.callWithLeader(leader -> findChanges(client, revision.withLeader(leader), config));
+                DefinitionChanges remaining = client.callWithLeader(
+                        leader -> findChanges(client, revision.withLeader(leader), config, scope));
                 if (remaining.rows.isEmpty()) {
                     remaining.revision.saveFileRevision(remaining.revision.getClusterRevision());
                     return;
@@ -193,7 +229,11 @@ public record DefinitionChanges(
         String text = "Changed rows: " + countRows(RowChange.Kind.SESSION) + " of sessions, "
                 + countRows(RowChange.Kind.INSTRUMENT) + " of instruments"
                 + (countRows(RowChange.Kind.FIRM) == 0 ? "" : ", " + countRows(RowChange.Kind.FIRM) + " of firms")
-                + (countRows(RowChange.Kind.CALENDAR) == 0 ? "." : ", and the calendar.");
+                + (countRows(RowChange.Kind.CALENDAR) == 0 ? "." : ", and the calendar.")
+                + (keptPriceCount == 0
+                        ? ""
+                        : " Instruments that keep the reference price of their last trade (see 'apply-config"
+                                + " --reference-prices'): " + keptPriceCount + ".");
         return unlistedSessions.isEmpty()
                 ? text
                 : text + " Not in the file and still enabled (see 'holdfast sessions disable'): "

@@ -2,6 +2,7 @@ package io.holdfast.control.operator;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.ListedInstrument;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.Requests.NodeRequest;
@@ -196,8 +197,18 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public List<InstrumentDefinition> listInstruments(NodeId matcher) {
+        return listInstrumentStates(matcher).stream()
+                .map(ListedInstrument::definition)
+                .toList();
+    }
+
+    public List<ListedInstrument> listInstrumentStates() {
+        return callWithLeader(leader -> listInstrumentStates(leader.node()));
+    }
+
+    public List<ListedInstrument> listInstrumentStates(NodeId matcher) {
         return streamItems(matcher, Requests::createListInstruments)
-                .map(item -> InstrumentDefinition.decodeMessage(item, 0))
+                .map(item -> ListedInstrument.decodeMessage(item, 0))
                 .toList();
     }
 

@@ -2,6 +2,8 @@ package io.holdfast.control.operator;
 
 import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.ListedInstrument;
+import io.holdfast.config.PriceBand;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.CalendarFile;
 import io.holdfast.config.file.FirmsFile;
@@ -65,6 +67,19 @@ public record RowChange(
                 committed == null ? Map.of() : InstrumentsFile.toRow(committed),
                 InstrumentsFile.toRow(instrument),
                 Requests.encodeDefinition(instrument::encodeCommand));
+    }
+
+    static RowChange ofReferencePriceReset(ListedInstrument committed, InstrumentDefinition instrument) {
+        InstrumentDefinition definition = committed.definition();
+        PriceBand activeBand = new PriceBand(
+                definition.band().basisPoints(),
+                committed.activeReferencePrice().orElseThrow());
+        return new RowChange(
+                Kind.INSTRUMENT,
+                instrument.symbol(),
+                InstrumentsFile.toRow(definition.withBand(activeBand)),
+                InstrumentsFile.toRow(instrument),
+                Requests.encodeDefinition(instrument::encodeReferencePriceReset));
     }
 
     static RowChange ofFirm(@Nullable FirmDefinition committed, FirmDefinition firm) {

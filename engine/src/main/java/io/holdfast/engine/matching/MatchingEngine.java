@@ -337,6 +337,7 @@ public final class MatchingEngine {
     public void closeDay() {
         long previousBarrier = state.counters.getEndOfDayBarrier();
         state.counters.startNextDay();
+        state.instruments.closeDay();
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {

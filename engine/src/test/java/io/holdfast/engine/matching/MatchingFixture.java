@@ -147,6 +147,7 @@ public final class MatchingFixture {
                 .halted(Flag.FALSE)
                 .bandBasisPoints(0)
                 .referencePrice(0)
+                .resetsReferencePrice(Flag.FALSE)
                 .symbol(symbol));
         return engine.defineInstrument(
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));

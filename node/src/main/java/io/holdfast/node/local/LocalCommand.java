@@ -5,6 +5,7 @@ import io.holdfast.control.ConfigLock;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.DefinitionChanges;
+import io.holdfast.control.operator.DefinitionChanges.ReferencePriceScope;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
@@ -66,7 +67,8 @@ public final class LocalCommand {
     }
 
     private static void applyEditedRows(LocalCluster cluster) {
-        DefinitionChanges changes = DefinitionChanges.findChanges(cluster.getClient(), cluster.getClusterFile());
+        DefinitionChanges changes = DefinitionChanges.findChanges(
+                cluster.getClient(), cluster.getClusterFile(), ReferencePriceScope.CHANGED);
         List<String> reversals = changes.findReversals();
         if (!reversals.isEmpty()) {
             System.out.println("No row of the CSV files was applied: " + reversals.getFirst() + ".");

@@ -13,6 +13,7 @@ import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.operator.DefinitionChanges;
+import io.holdfast.control.operator.DefinitionChanges.ReferencePriceScope;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -89,7 +90,7 @@ class ApplyConfigTest {
     @Test
     void appliesEveryRowThroughLeaderKill() {
         editSessions(row -> row.put("max_open_orders", "7"));
-        DefinitionChanges changes = DefinitionChanges.findChanges(operator, file);
+        DefinitionChanges changes = DefinitionChanges.findChanges(operator, file, ReferencePriceScope.UNTRADED);
         NodeStatus leader = operator.queryMatchers().findLeader().orElseThrow();
         ProcessHandle process = cluster.getNodes().findProcess(leader.node()).orElseThrow();
 

@@ -123,6 +123,12 @@ public final class Instruments {
         return CommandOutcome.OK;
     }
 
+    public void closeDay() {
+        for (int index = 1; canResetReferencePrices() && index <= getCount(); index++) {
+            bands.carryOverReferencePrice(index);
+        }
+    }
+
     /** {@code position} is from 0 up to {@link #countSymbols}. */
     public void encodeInstrument(int position, DefineInstrumentEncoder encoder) {
         int index = symbols.findIndexAt(position);
@@ -138,6 +144,9 @@ public final class Instruments {
                 .halted(Messages.toFlag(instrument.halted()))
                 .bandBasisPoints(instrument.bandBasisPoints())
                 .referencePrice(bands.getDefinedPrice(index))
+                .resetsReferencePrice(Flag.FALSE)
+                .activeReferencePrice(bands.getReferencePrice(index))
+                .isReferencePriceCarriedOver(Messages.toFlag(bands.isCarriedOver(index)))
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
     }
 
@@ -172,6 +181,10 @@ public final class Instruments {
         return definition.bandBasisPoints() > 0 && version.isAtLeast(ClusterVersion.V3);
     }
 
+    private boolean canResetReferencePrices() {
+        return version.isAtLeast(ClusterVersion.V5);
+    }
+
     private boolean hasRestingOrders(Instrument instrument) {
         return levels.getBestLevel(instrument.bidBook()) != 0 || levels.getBestLevel(instrument.askBook()) != 0;
     }
@@ -197,6 +210,9 @@ public final class Instruments {
         records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
         if (hasBand(definition)) {
             bands.defineBand(index, definition.bandBasisPoints(), definition.referencePrice());
+            if (definition.resetsReferencePrice() == Flag.TRUE && canResetReferencePrices()) {
+                bands.setReferencePrice(index, definition.referencePrice());
+            }
         } else if (definition.actingVersion() >= DefineInstrumentDecoder.bandBasisPointsSinceVersion()) {
             // A halt by the command of an earlier release says nothing about the band.
             bands.defineBand(index, 0, 0);

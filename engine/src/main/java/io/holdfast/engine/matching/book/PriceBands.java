@@ -15,6 +15,9 @@ public final class PriceBands {
     private static final int REFERENCE_PRICE = 8;
     private static final int BASIS_POINTS = 16;
 
+    /** 1 from a close until the next change of the reference price. */
+    private static final int IS_CARRIED_OVER = 20;
+
     private final RecordTable records;
 
     public PriceBands(StateMemory memory) {
@@ -51,6 +54,21 @@ public final class PriceBands {
 
     public void setReferencePrice(int instrumentIndex, long price) {
         records.putLong(instrumentIndex, REFERENCE_PRICE, price);
+        records.putInt(instrumentIndex, IS_CARRIED_OVER, 0);
+    }
+
+    long getReferencePrice(int instrumentIndex) {
+        return records.getLong(instrumentIndex, REFERENCE_PRICE);
+    }
+
+    boolean isCarriedOver(int instrumentIndex) {
+        return records.getInt(instrumentIndex, IS_CARRIED_OVER) != 0;
+    }
+
+    void carryOverReferencePrice(int instrumentIndex) {
+        if (getBasisPoints(instrumentIndex) != 0) {
+            records.putInt(instrumentIndex, IS_CARRIED_OVER, 1);
+        }
     }
 
     /**

@@ -10,6 +10,7 @@ import io.holdfast.engine.matching.MatchingFixture;
 import io.holdfast.engine.matching.TestReport;
 import io.holdfast.engine.matching.WorkLimits;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,25 @@ class PriceBandTest {
         MatchingFixture old = new MatchingFixture(WorkLimits.PRODUCTION, ClusterVersion.V2);
         old.defineInstrument("AAA", encoder -> encoder.bandBasisPoints(1).referencePrice(100));
         assertReports(old.submitRequests(createBuy(0, "a", 1, 500)), "a 0/0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, FALSE, 110", "5, TRUE, 100"})
+    void resetsAnUnchangedReferencePriceFromClusterVersion5(
+            int clusterVersion, Flag isCarriedOver, long expectedPrice) {
+        MatchingFixture venue = new MatchingFixture(WorkLimits.PRODUCTION, clusterVersion);
+        venue.defineInstrument("AAA", encoder -> encoder.bandBasisPoints(1000).referencePrice(100));
+        venue.submitRequests(createSell(1, "s", 1, 110), createBuy(0, "b", 1, 110));
+        venue.engine.closeDay();
+        venue.restoreFromSnapshot();
+        assertThat(venue.getInstrument(0).isReferencePriceCarriedOver()).isEqualTo(isCarriedOver);
+
+        venue.defineInstrument(
+                "AAA",
+                encoder -> encoder.bandBasisPoints(1000).referencePrice(100).resetsReferencePrice(Flag.TRUE));
+
+        assertThat(venue.getInstrument(0).activeReferencePrice()).isEqualTo(expectedPrice);
+        assertThat(venue.getInstrument(0).isReferencePriceCarriedOver()).isEqualTo(Flag.FALSE);
     }
 
     private void defineBand(int basisPoints, long referencePrice) {

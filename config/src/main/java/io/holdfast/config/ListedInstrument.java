@@ -1,0 +1,34 @@
+package io.holdfast.config;
+
+import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import java.util.OptionalLong;
+import org.agrona.DirectBuffer;
+
+/**
+ * An instrument as a matcher lists it.
+ *
+ * @param activeReferencePrice the centre of the band in force; empty without a band, or if the matcher's release does not tell
+ * @param isReferencePriceCarriedOver whether that price was set before the last close
+ */
+public record ListedInstrument(
+        InstrumentDefinition definition, OptionalLong activeReferencePrice, boolean isReferencePriceCarriedOver) {
+
+    /** Reads the DefineInstrument whose header is at {@code offset}. */
+    public static ListedInstrument decodeMessage(DirectBuffer buffer, int offset) {
+        DefineInstrumentDecoder decoder =
+                new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+        long activePrice = decoder.activeReferencePrice();
+        return new ListedInstrument(
+                InstrumentDefinition.decodeMessage(buffer, offset),
+                activePrice > 0 ? OptionalLong.of(activePrice) : OptionalLong.empty(),
+                decoder.isReferencePriceCarriedOver() == Flag.TRUE);
+    }
+
+    /** Tells whether trades have moved the band away from a reference price that {@code row} repeats. */
+    public boolean hasMovedFrom(InstrumentDefinition row) {
+        long price = row.band().referencePrice();
+        return price == definition.band().referencePrice() && activeReferencePrice.orElse(price) != price;
+    }
+}
