@@ -1,14 +1,16 @@
 # A step of the majority's clocks ended a reconnect timeout
 
-**Found by** seed 41003732 of the simulation.
+Bug 120, **found by** seed 41003732 of the simulation.
 
 **Symptom.** Cancel-on-disconnect fired within 3 s of a move's Logout, before the reconnect timeout.
 
 **Cause.** `MovingSessions` keeps the deadline in log time, which follows the wall clocks of a majority. The seed's only matcher had a clock
 that was 50 s behind at the Logout, and 40 s ahead a second later.
 
-**Open.** No fix was built. The seed's matcher also restarted, and a restarted matcher cannot tell a step of its clock from an outage of that length,
-after which the cancel must fire. A running leader could tell, from its monotonic clock, but each log entry would need a second timestamp.
-The cancelled orders are those of a disconnected session that asked for cancel-on-disconnect, and it gets their reports.
+**Fix.** From cluster version 5 the leader [logs each forward step](../decisions/clock-steps.md), and the deadlines move with it.
 
-**Test.** `ReconnectTimeoutScenarioTest.cancelsAtTheTimeoutAfterAClockStepOfTheMajority` is expected to fail. It passes if only the leader's clock steps.
+**What remains.** The seed's matcher also restarted. It then finds the same disk and the same wall clock as after an outage of the step's
+length, after which the cancel must fire, so no rule can serve both cases. A step therefore still counts if the first matcher
+that leads after it was not running before it.
+
+**Tests.** `ReconnectTimeoutScenarioTest` and `ClockStepDetectorTest`.

@@ -348,7 +348,7 @@ Of 6,000 seeds from 4,050,000,000, two failed, and two of 10,000 from 41,000,000
 | 4050000422 | Product, fixed | A download that the seed paced at 1 MiB/s took four healthy sources for [slow](../bugs/bug-slow-source-prolongs-download.md). The threshold now falls with the pace. |
 | 4050001178 | Product, known issue | [The same overload](../bugs/bug-overload-refuses-status-requests.md) as in 4040001948. |
 | 41000096 | Product, known issue | The storage budget restricted a firm, so a resend gap-filled its status answers. |
-| 41003732 | Product, known issue | [A clock step ended the reconnect timeout](../bugs/bug-clock-step-ends-reconnect-timeout.md). |
+| 41003732 | Product | [A clock step ended the reconnect timeout](../bugs/bug-clock-step-ends-reconnect-timeout.md). |
 
 ## The failing seeds of b68e3de0
 
