@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a node needs to know about its cluster. A node's ID is its index in {@code matchers} or {@code gateways}.
+ * All that a node needs to know about its cluster. The ID of a matcher or gateway is its index in its list.
  *
  * @param clusterId tells this cluster's links and data directories from those of any other
  * @param keySource authenticates every link
@@ -32,6 +32,7 @@ public record ClusterConfig(
         KeySource keySource,
         List<MatcherConfig> matchers,
         List<GatewayConfig> gateways,
+        List<LearnerConfig> learners,
         String metricsBindHost,
         Duration matcherSpinTime,
         Duration gatewaySpinTime,
@@ -50,11 +51,12 @@ public record ClusterConfig(
     public ClusterConfig {
         matchers = List.copyOf(matchers);
         gateways = List.copyOf(gateways);
+        learners = List.copyOf(learners);
         sessions = List.copyOf(sessions);
         instruments = List.copyOf(instruments);
     }
 
-    /** Creates a configuration without TLS or spinning, and with metrics on loopback. */
+    /** Creates a configuration without learners, TLS or spinning, and with metrics on loopback. */
     public ClusterConfig(
             String clusterId,
             Secret secret,
@@ -69,6 +71,7 @@ public record ClusterConfig(
                 KeySource.ofSharedSecret(secret),
                 matchers,
                 gateways,
+                List.of(),
                 LOOPBACK_HOST,
                 Duration.ZERO,
                 Duration.ZERO,
@@ -113,6 +116,29 @@ public record ClusterConfig(
         return copyWith(keySource, sessions, instruments, controls, maxClusterVersion, isEnabled);
     }
 
+    public ClusterConfig withNodes(
+            List<MatcherConfig> newMatchers, List<GatewayConfig> newGateways, List<LearnerConfig> newLearners) {
+        return new ClusterConfig(
+                clusterId,
+                keySource,
+                newMatchers,
+                newGateways,
+                newLearners,
+                metricsBindHost,
+                matcherSpinTime,
+                gatewaySpinTime,
+                isMatcherSingleThreaded,
+                compressesLinks,
+                fixTls,
+                linkTls,
+                matcherSettings,
+                gatewaySettings,
+                sessions,
+                instruments,
+                controls,
+                maxClusterVersion);
+    }
+
     private ClusterConfig copyWith(
             KeySource newKeySource,
             List<SessionDefinition> newSessions,
@@ -125,6 +151,7 @@ public record ClusterConfig(
                 newKeySource,
                 matchers,
                 gateways,
+                learners,
                 metricsBindHost,
                 matcherSpinTime,
                 gatewaySpinTime,
@@ -144,11 +171,13 @@ public record ClusterConfig(
         return GatewayConfig.toGatewaySet(gateways);
     }
 
-    /** Returns the matchers, then the gateways that are not retired. */
+    /** Returns the matchers, then the gateways that are not retired, then the learners. */
     public List<NodeId> listNodes() {
-        return Stream.concat(
+        return Stream.of(
                         IntStream.range(0, matchers.size()).mapToObj(NodeId::ofMatcher),
-                        getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway))
+                        getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway),
+                        learners.stream().map(LearnerConfig::getNodeId))
+                .flatMap(nodes -> nodes)
                 .toList();
     }
 
@@ -159,10 +188,23 @@ public record ClusterConfig(
     /** Returns the address at which {@code node} accepts operator links. It is unresolved, so this never blocks. */
     public InetSocketAddress getOperatorAddress(NodeId node) {
         int index = node.index();
-        return node.kind() == NodeId.Kind.MATCHER
-                ? matchers.get(index).getAddress()
-                : InetSocketAddress.createUnresolved(
+        return switch (node.kind()) {
+            case MATCHER -> matchers.get(index).getAddress();
+            case GATEWAY ->
+                InetSocketAddress.createUnresolved(
                         gateways.get(index).host(), gateways.get(index).adminPort());
+            case LEARNER ->
+                InetSocketAddress.createUnresolved(
+                        getLearner(index).host(), getLearner(index).adminPort());
+            case OPERATOR -> throw new IllegalArgumentException("node is " + node + ", which has no address");
+        };
+    }
+
+    public LearnerConfig getLearner(int id) {
+        return learners.stream()
+                .filter(learner -> learner.id() == id)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no [[learner]] has the id " + id));
     }
 
     /** Reads the keys of {@code localId}, and the key stores if links use TLS. */
@@ -181,8 +223,11 @@ public record ClusterConfig(
     }
 
     public int getMetricsPort(NodeId node) {
-        return node.kind() == NodeId.Kind.MATCHER
-                ? matchers.get(node.index()).metricsPort()
-                : gateways.get(node.index()).metricsPort();
+        return switch (node.kind()) {
+            case MATCHER -> matchers.get(node.index()).metricsPort();
+            case GATEWAY -> gateways.get(node.index()).metricsPort();
+            case LEARNER -> getLearner(node.index()).metricsPort();
+            case OPERATOR -> 0;
+        };
     }
 }

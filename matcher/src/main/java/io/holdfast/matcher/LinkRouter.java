@@ -70,7 +70,7 @@ final class LinkRouter implements LinkHandler {
         return switch (peer.kind()) {
             case MATCHER -> index >= 0 && index < config.matchers().size() && index != selfIndex;
             case GATEWAY -> index >= 0 && index < knownGateways.getGateways().idCount();
-            case OPERATOR -> true;
+            case LEARNER, OPERATOR -> handlers.containsKey(peer.kind());
         };
     }
 

@@ -8,6 +8,7 @@ public record NodeId(Kind kind, int index) {
     public enum Kind {
         MATCHER,
         GATEWAY,
+        LEARNER,
         OPERATOR
     }
 
@@ -20,6 +21,10 @@ public record NodeId(Kind kind, int index) {
 
     public static NodeId ofGateway(int index) {
         return new NodeId(Kind.GATEWAY, index);
+    }
+
+    public static NodeId ofLearner(int index) {
+        return new NodeId(Kind.LEARNER, index);
     }
 
     @Override

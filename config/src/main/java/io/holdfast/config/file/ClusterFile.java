@@ -49,8 +49,8 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
             "spin_time_us",
             "single_threaded_matcher",
             "link_compression");
-    private static final List<String> TABLE_NAMES =
-            List.of("matcher", "gateway", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
+    private static final List<String> TABLE_NAMES = List.of(
+            "matcher", "gateway", "learner", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
     /** Reads cluster.toml. The keys are read when a process opens its links. */
     public static ClusterFile readFile(Path path) {
@@ -72,6 +72,7 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                 keyFiles,
                 matchers,
                 gateways,
+                nodeTables.readLearners(),
                 root.getHost("metrics_bind_host", ClusterConfig.LOOPBACK_HOST),
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.MATCHER)),
                 readSpinTime(root, profile.getSpinTime(NodeId.Kind.GATEWAY)),
@@ -170,6 +171,7 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
         NodeTables nodeTables = new NodeTables(document);
         nodeTables.readMatchers();
         nodeTables.readGateways();
+        nodeTables.readLearners();
     }
 
     private static Duration readSpinTime(Fields root, Duration defaultTime) {

@@ -4,6 +4,7 @@ import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
@@ -53,11 +54,23 @@ public final class ClusterGenerator {
             metrics_port = %d
             """;
 
+    private static final String LEARNER_TEMPLATE = """
+
+            [[learner]]
+            id = %d
+            host = "%s"
+            admin_port = %d
+            fix_port = %d
+            binary_port = %d
+            metrics_port = %d
+            """;
+
     private ClusterGenerator() {}
 
     /** Writes all files into {@code directory}, which must not hold a cluster, and returns the path of cluster.toml. */
     public static Path generateCluster(Path directory, ClusterPlan plan) {
         List<GatewayConfig> gateways = plan.listGateways();
+        List<LearnerConfig> learners = plan.listLearners();
         Path configPath = directory.resolve(ClusterFile.FILE_NAME);
         if (FileStatus.isPresent(configPath)) {
             throw new ConfigException(configPath, "already exists; init never replaces a cluster's secrets");
@@ -71,9 +84,11 @@ public final class ClusterGenerator {
                         directory.resolve(CredentialsFile.FILE_NAME),
                         directory.resolve(ClusterFile.SECRET_FILE_NAME),
                         null)
-                .generateCredentials(Stream.concat(
+                .generateCredentials(Stream.of(
                                 IntStream.range(0, plan.matcherCount()).mapToObj(NodeId::ofMatcher),
-                                IntStream.range(0, plan.gatewayCount()).mapToObj(NodeId::ofGateway))
+                                IntStream.range(0, plan.gatewayCount()).mapToObj(NodeId::ofGateway),
+                                learners.stream().map(LearnerConfig::getNodeId))
+                        .flatMap(nodes -> nodes)
                         .toList());
         writeSessions(directory, plan, gateways);
         InstrumentsFile.writeInstruments(
@@ -82,7 +97,7 @@ public final class ClusterGenerator {
                         .mapToObj(index -> new InstrumentDefinition(formatText("SYM%04d", index), TICK_SIZE, 1))
                         .toList());
         // cluster.toml comes last, so that an interrupted run can be repeated.
-        TextFiles.writeText(configPath, formatToml(plan.listMatchers(), gateways), TextFiles.Access.EVERYONE);
+        TextFiles.writeText(configPath, formatToml(plan.listMatchers(), gateways, learners), TextFiles.Access.EVERYONE);
         return configPath;
     }
 
@@ -126,7 +141,8 @@ public final class ClusterGenerator {
         BrokersFile.writeBrokers(directory.resolve(BrokersFile.FILE_NAME), brokers);
     }
 
-    private static String formatToml(List<MatcherConfig> matchers, List<GatewayConfig> gateways) {
+    private static String formatToml(
+            List<MatcherConfig> matchers, List<GatewayConfig> gateways, List<LearnerConfig> learners) {
         StringBuilder text = new StringBuilder(formatText(
                 ROOT_TEMPLATE,
                 ClusterFile.FORMAT_VERSION,
@@ -141,7 +157,24 @@ public final class ClusterGenerator {
         for (int id = 0; id < gateways.size(); id++) {
             text.append(formatGateway(id, gateways.get(id)));
         }
+        learners.forEach(learner -> text.append(formatLearner(learner)));
         return text.toString();
+    }
+
+    static String formatLearner(LearnerConfig learner) {
+        return formatText(
+                        LEARNER_TEMPLATE,
+                        learner.id(),
+                        learner.host(),
+                        learner.adminPort(),
+                        learner.fixPort(),
+                        learner.binaryPort(),
+                        learner.metricsPort())
+                + formatBindHost(learner.host(), learner.bindHost());
+    }
+
+    private static String formatBindHost(String host, String bindHost) {
+        return bindHost.equals(host) ? "" : "bind_host = \"" + bindHost + "\"\n";
     }
 
     static String formatGateway(int id, GatewayConfig gateway) {
@@ -152,7 +185,7 @@ public final class ClusterGenerator {
                         gateway.fixPort(),
                         gateway.adminPort(),
                         gateway.metricsPort())
-                + (gateway.bindHost().equals(gateway.host()) ? "" : "bind_host = \"" + gateway.bindHost() + "\"\n");
+                + formatBindHost(gateway.host(), gateway.bindHost());
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

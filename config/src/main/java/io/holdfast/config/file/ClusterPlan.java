@@ -2,6 +2,7 @@ package io.holdfast.config.file;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.protocol.GatewaySet;
 import java.util.ArrayList;
@@ -24,11 +25,14 @@ public record ClusterPlan(
         int symbolCount,
         int basePort,
         List<String> matcherHosts,
-        List<String> gatewayHosts) {
+        List<String> gatewayHosts,
+        int learnerCount,
+        List<String> learnerHosts) {
     public static final int PORT_COUNT = 500;
 
     private static final int PORT_BLOCK_SIZE = 100;
     private static final int MAX_GATEWAY_COUNT = GatewaySet.MAX_ID_COUNT;
+    private static final int PORTS_PER_LEARNER = 4;
     private static final int MAX_ROW_COUNT = 250_000;
 
     public ClusterPlan {
@@ -42,9 +46,14 @@ public record ClusterPlan(
         checkRange("--base-port", basePort, 65_536 - PORT_COUNT);
         matcherHosts = checkHosts("--matcher-hosts", matcherHosts);
         gatewayHosts = checkHosts("--gateway-hosts", gatewayHosts);
+        if (learnerCount < 0 || learnerCount > LearnerConfig.MAX_COUNT) {
+            throw new IllegalArgumentException(
+                    "--learners is " + learnerCount + "; expected 0 to " + LearnerConfig.MAX_COUNT);
+        }
+        learnerHosts = checkHosts("--learner-hosts", learnerHosts);
     }
 
-    /** Plans a cluster on loopback. */
+    /** Plans a cluster on loopback, without learners. */
     public ClusterPlan(
             int matcherCount, int gatewayCount, int sessionCount, int firmCount, int symbolCount, int basePort) {
         this(
@@ -55,20 +64,41 @@ public record ClusterPlan(
                 symbolCount,
                 basePort,
                 List.of(ClusterConfig.LOOPBACK_HOST),
+                List.of(ClusterConfig.LOOPBACK_HOST),
+                /* learnerCount= */ 0,
                 List.of(ClusterConfig.LOOPBACK_HOST));
     }
 
-    /** Returns the ports of a cluster on loopback with {@code gatewayCount} gateways and the most matchers. */
+    public ClusterPlan withLearnerCount(int count) {
+        return new ClusterPlan(
+                matcherCount,
+                gatewayCount,
+                sessionCount,
+                firmCount,
+                symbolCount,
+                basePort,
+                matcherHosts,
+                gatewayHosts,
+                count,
+                learnerHosts);
+    }
+
+    /** Returns the ports of a cluster on loopback with {@code gatewayCount} gateways, and the most matchers and learners. */
     public static List<Integer> listLoopbackPorts(int basePort, int gatewayCount) {
         ClusterPlan plan =
                 new ClusterPlan(Collections.max(ClusterFile.MATCHER_COUNTS), gatewayCount, 1, 1, 1, basePort);
-        return Stream.concat(
+        int endPort = basePort + PORT_COUNT;
+        return Stream.of(
+                        IntStream.range(endPort - PORTS_PER_LEARNER * LearnerConfig.MAX_COUNT, endPort)
+                                .boxed(),
                         plan.listMatchers().stream()
                                 .flatMap(matcher -> Stream.of(matcher.port(), matcher.metricsPort())),
                         plan.listGateways().stream()
                                 .flatMap(gateway ->
                                         Stream.of(gateway.fixPort(), gateway.adminPort(), gateway.metricsPort())))
+                .flatMap(ports -> ports)
                 .filter(port -> port > 0)
+                .distinct()
                 .toList();
     }
 
@@ -106,9 +136,25 @@ public record ClusterPlan(
                     hosts.get(index),
                     fixPort,
                     fixPort + blockSize,
-                    metricsPort < basePort + PORT_COUNT ? metricsPort : 0));
+                    metricsPort < basePort + PORT_COUNT - PORTS_PER_LEARNER * learnerCount ? metricsPort : 0));
         }
         return gateways;
+    }
+
+    /** The learners' ports count down from the end of the range. */
+    List<LearnerConfig> listLearners() {
+        int lowestPort = basePort + PORT_COUNT - PORTS_PER_LEARNER * learnerCount;
+        if (listGateways().stream().anyMatch(gateway -> gateway.adminPort() >= lowestPort)) {
+            throw new IllegalArgumentException(gatewayCount + " gateways and " + learnerCount
+                    + " learners need more than " + PORT_COUNT + " ports; list more hosts in --gateway-hosts");
+        }
+        List<LearnerConfig> learners = new ArrayList<>();
+        for (int id = 0; id < learnerCount; id++) {
+            String host = learnerHosts.get(id % learnerHosts.size());
+            int port = basePort + PORT_COUNT - PORTS_PER_LEARNER * (id + 1);
+            learners.add(new LearnerConfig(id, host, host, port, port + 1, port + 2, port + 3));
+        }
+        return learners;
     }
 
     /** Returns, for each element of {@code hosts}, how many earlier elements equal it. */

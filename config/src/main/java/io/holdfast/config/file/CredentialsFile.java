@@ -20,7 +20,7 @@ public final class CredentialsFile {
     private static final CsvFormat FORMAT =
             new CsvFormat(List.of("public_key", "name", "role"), List.of(), TextFiles.Access.EVERYONE);
     private static final Pattern NAME_PATTERN = Pattern.compile("[a-z0-9][a-z0-9._@-]*");
-    private static final Pattern NODE_PATTERN = Pattern.compile("(matcher|gateway)-[0-9]+");
+    private static final Pattern NODE_PATTERN = Pattern.compile("(matcher|gateway|learner)-[0-9]+");
     private static final Map<String, Credential.Role> ROLES = Map.of(
             "node", Credential.Role.NODE, "operator", Credential.Role.OPERATOR, "read-only", Credential.Role.READ_ONLY);
 

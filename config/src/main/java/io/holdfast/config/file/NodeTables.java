@@ -1,6 +1,7 @@
 package io.holdfast.config.file;
 
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Reads the {@code [[matcher]]} and {@code [[gateway]]} tables, and checks that no two nodes share an ID or address. */
+/** Reads the tables of the matchers, gateways and learners, and checks that no two nodes share an ID or address. */
 final class NodeTables {
     private static final List<String> MATCHER_KEYS = List.of("id", "host", "bind_host", "port", "metrics_port");
     private static final List<String> GATEWAY_KEYS =
             List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port", "retired");
+
+    private static final List<String> LEARNER_KEYS =
+            List.of("id", "host", "bind_host", "admin_port", "fix_port", "binary_port", "metrics_port");
 
     private final TomlDocument document;
     private final Map<String, Integer> lineNumbersByAddress = new HashMap<>();
@@ -68,14 +72,37 @@ final class NodeTables {
         return gateways;
     }
 
+    List<LearnerConfig> readLearners() {
+        if (!document.hasTable("learner")) {
+            return List.of();
+        }
+        List<LearnerConfig> learners = new ArrayList<>();
+        for (Fields table : sortById(document.getTables("learner", LEARNER_KEYS), LearnerConfig.MAX_COUNT)) {
+            String host = table.getHost("host");
+            learners.add(new LearnerConfig(
+                    (int) table.getLong("id", 0, LearnerConfig.MAX_COUNT - 1),
+                    host,
+                    table.getHost("bind_host", host),
+                    reservePort(table, "admin_port", table.getPort("admin_port")),
+                    reservePort(table, "fix_port", table.getOptionalPort("fix_port")),
+                    reservePort(table, "binary_port", table.getOptionalPort("binary_port")),
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+        }
+        return learners;
+    }
+
     private static boolean isRetired(Fields table) {
         return table.getBoolean("retired", false);
     }
 
     private static List<Fields> sortById(List<Fields> tables) {
+        return sortById(tables, tables.size());
+    }
+
+    private static List<Fields> sortById(List<Fields> tables, int idCount) {
         Map<Long, Fields> tablesById = new TreeMap<>();
         for (Fields table : tables) {
-            long id = table.getLong("id", 0, tables.size() - 1);
+            long id = table.getLong("id", 0, idCount - 1);
             Fields previous = tablesById.put(id, table);
             if (previous != null) {
                 throw table.createError("id", "id " + id + " is already on line " + previous.getLineNumber("id"));

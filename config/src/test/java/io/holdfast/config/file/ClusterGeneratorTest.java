@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +56,7 @@ class ClusterGeneratorTest {
     @CsvSource({"1,1", "100,1", "101,1", "162,1", "243,1", "486,2"})
     void keepsEveryPortInRange(int gatewayCount, int hostCount) {
         List<String> hosts = List.of("127.0.0.1", "127.0.0.2").subList(0, hostCount);
-        ClusterPlan plan = new ClusterPlan(7, gatewayCount, 1, 1, 1, 9000, hosts, hosts);
+        ClusterPlan plan = new ClusterPlan(7, gatewayCount, 1, 1, 1, 9000, hosts, hosts, 0, hosts);
         ClusterConfig config = ClusterFile.readFile(ClusterGenerator.generateCluster(directory, plan))
                 .readDefinitions();
 
@@ -77,5 +80,24 @@ class ClusterGeneratorTest {
         ClusterGenerator.generateCluster(directory, plan);
         assertThatThrownBy(() -> ClusterGenerator.generateCluster(directory, plan))
                 .hasMessageContaining("already exists");
+    }
+
+    @Test
+    void writesLearnersWithKeysAndAllowsGapsInTheirIds() throws IOException {
+        Path path =
+                ClusterGenerator.generateCluster(directory, new ClusterPlan(3, 2, 5, 2, 2, 9000).withLearnerCount(2));
+        ClusterFile file = ClusterFile.readFile(path);
+
+        assertThat(file.config().learners())
+                .containsExactly(
+                        new LearnerConfig(0, "127.0.0.1", "127.0.0.1", 9496, 9497, 9498, 9499),
+                        new LearnerConfig(1, "127.0.0.1", "127.0.0.1", 9492, 9493, 9494, 9495));
+        assertThat(file.keyFiles().readCredentials())
+                .extracting(Credential::name)
+                .contains("learner-0", "learner-1");
+
+        Files.writeString(path, Files.readString(path).replace("[[learner]]\nid = 0", "[[learner]]\nid = 7"));
+        assertThat(ClusterFile.readFile(path).config().listNodes(NodeId.Kind.LEARNER))
+                .containsExactly(NodeId.ofLearner(1), NodeId.ofLearner(7));
     }
 }

@@ -22,6 +22,9 @@ public final class InitCommand implements Runnable {
     @Option(names = "--gateways", defaultValue = "2", paramLabel = "N", description = "Number of gateways.")
     private int gatewayCount;
 
+    @Option(names = "--learners", defaultValue = "0", paramLabel = "N", description = "Replicas that never vote.")
+    private int learnerCount;
+
     @Option(names = "--sessions", defaultValue = "20", paramLabel = "N", description = "Number of FIX sessions.")
     private int sessionCount;
 
@@ -40,12 +43,25 @@ public final class InitCommand implements Runnable {
     @Option(names = "--gateway-hosts", split = ",", paramLabel = "HOST", description = "Assigned round-robin.")
     private List<String> gatewayHosts = List.of(ClusterConfig.LOOPBACK_HOST);
 
+    @Option(names = "--learner-hosts", split = ",", paramLabel = "HOST", description = "Assigned round-robin.")
+    private List<String> learnerHosts = List.of(ClusterConfig.LOOPBACK_HOST);
+
     @Override
     public void run() {
         ClusterPlan plan = new ClusterPlan(
-                matcherCount, gatewayCount, sessionCount, firmCount, symbolCount, basePort, matcherHosts, gatewayHosts);
+                matcherCount,
+                gatewayCount,
+                sessionCount,
+                firmCount,
+                symbolCount,
+                basePort,
+                matcherHosts,
+                gatewayHosts,
+                learnerCount,
+                learnerHosts);
         Path configPath = ClusterGenerator.generateCluster(directoryOption.getPath(), plan);
-        boolean isLocal = Stream.concat(matcherHosts.stream(), gatewayHosts.stream())
+        boolean isLocal = Stream.of(matcherHosts, gatewayHosts, learnerHosts)
+                .flatMap(List::stream)
                 .allMatch(ClusterConfig.LOOPBACK_HOST::equals);
         String nextStep = isLocal
                 ? "Start the cluster on this machine with: holdfast local up --dir " + directoryOption.getPath()

@@ -59,7 +59,7 @@ final class Authenticator {
 
     /** The index in this list is the wire code. */
     private static final List<NodeId.Kind> KINDS =
-            List.of(NodeId.Kind.MATCHER, NodeId.Kind.GATEWAY, NodeId.Kind.OPERATOR);
+            List.of(NodeId.Kind.MATCHER, NodeId.Kind.GATEWAY, NodeId.Kind.OPERATOR, NodeId.Kind.LEARNER);
 
     /** The index in this list is the wire code. */
     private static final List<Verdict> VERDICTS =

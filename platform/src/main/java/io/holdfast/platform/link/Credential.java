@@ -17,7 +17,7 @@ public record Credential(String name, Role role, String publicKey) {
 
     /** What the holder of the private key may do. */
     public enum Role {
-        /** Act as the one matcher or gateway that {@code name} names. */
+        /** Act as the one node that {@code name} names. */
         NODE,
         OPERATOR,
         READ_ONLY
