@@ -170,6 +170,7 @@
       <validValue name="LEADER">3</validValue>
       <validValue name="READY">4</validValue>
       <validValue name="NO_LEADER">5</validValue>
+      <validValue name="LEARNER" sinceVersion="5">6</validValue>
     </enum>
     <!-- NOT_YET: this replica lags or recovers; ask again or elsewhere. -->
     <enum name="FetchStatus" encodingType="uint8">
@@ -1389,6 +1390,20 @@
   </sbe:message>
 
   <!-- Voter generations, learners and sites: template IDs 300 to 319. -->
+
+  <!-- Answered by a ResultPage whose items are the node's encoded Generations. -->
+  <sbe:message name="QueryGenerations" id="300" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Raises a node's Generations to at least these values. It answers once they are durable. -->
+  <sbe:message name="RaiseGenerations" id="301" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="matcherIndex" id="2" type="int32"/>
+    <field name="generation" id="3" type="int64"/>
+    <field name="recovery" id="4" type="int64"/>
+    <field name="survivedRecovery" id="5" type="int64"/>
+  </sbe:message>
 
   <!-- Storage budgets: template IDs 320 to 339. -->
 
