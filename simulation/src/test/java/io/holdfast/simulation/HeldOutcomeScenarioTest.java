@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.util.List;
@@ -224,6 +225,33 @@ class HeldOutcomeScenarioTest {
         simulator.runFor(2 * SECOND_NS);
 
         assertThat(broker.listMessages("150=6")).singleElement().asString().contains("|11=D|");
+    }
+
+    @Test
+    void dropsALateCopyWhoseNoticeTheIntactJournalLacks() {
+        SimulatedNode holder = listOtherNodes().getLast();
+        holder.start();
+        simulator.runFor(SECOND_NS);
+        origin.getDisk().getFaults().hangOperations("", DiskOperation.WRITE);
+        broker.sendMessage("F", "11=C|41=1" + INSTRUMENT);
+        simulator.runFor(2 * SECOND_NS);
+        assertThat(broker.listMessages("11=C")).isEmpty();
+        broker.disconnect();
+        holder.kill();
+        origin.powerOff();
+        origin.getDisk().getFaults().releaseOperations();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        restartOrigin();
+        broker.logOn(false);
+        simulator.runFor(SECOND_NS);
+        broker.resendMessage(5, "4", "123=Y|36=7");
+
+        holder.start();
+        simulator.runFor(2 * SECOND_NS);
+        broker.sendMessage("H", "11=1" + INSTRUMENT);
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("150=I")).singleElement().asString().contains("|39=0|");
     }
 
     @ParameterizedTest

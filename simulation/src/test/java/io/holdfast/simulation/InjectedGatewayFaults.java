@@ -82,11 +82,6 @@ record InjectedGatewayFaults(
     }
 
     @Override
-    public boolean mayMissAnyCopyHolder(Interval interval) {
-        return streamPossibleHolders().anyMatch(holder -> !isReachable(holder, toSimulatorTime(interval)));
-    }
-
-    @Override
     public boolean mayBeUnreachable(Interval interval) {
         return !isReachable(gateway, toSimulatorTime(interval));
     }

@@ -17,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverdueCancelScenarioTest {
     private static final int REPAIR_INDEX = 50;
 
+    /** The sells of 3 s. */
+    private static final int MIN_SELL_COUNT = 300;
+
     /** The sells of 5 s. */
     private static final int MAX_REFUSED_SELL_COUNT = 500;
 
@@ -24,7 +27,10 @@ class OverdueCancelScenarioTest {
     private IntConsumer stepAction = _ -> {};
     private SessionVenue venue;
     private long seed = 1;
-    private int maxSellCount = 3000;
+
+    /** One of this many sells must be accepted. Only a backlog of more than a second raises it. */
+    private int maxSellCount = MIN_SELL_COUNT;
+
     private LinkConditions primaryLink = LinkConditions.IDEAL.withDelayNs(5 * MILLISECOND_NS);
 
     @ParameterizedTest
@@ -80,7 +86,7 @@ class OverdueCancelScenarioTest {
     private void assertNoSellTrades() {
         venue.runForMs(4000);
         for (int index = 0;
-                index < 300
+                index < MIN_SELL_COUNT
                         || (index < maxSellCount
                                 && venue.getSeller().listMessages("150=0").isEmpty());
                 index++) {
@@ -101,6 +107,8 @@ class OverdueCancelScenarioTest {
 
     @Test
     void appliesADisconnectBehindABacklogOfMoreThanASecondFirst() {
+        maxSellCount = 3000;
+
         assertDisconnectPrecedesSells(/* bitsPerSecond= */ 300_000);
     }
 
@@ -269,6 +277,7 @@ class OverdueCancelScenarioTest {
     }
 
     private void holdCancelBehindBacklog() {
+        maxSellCount = MAX_REFUSED_SELL_COUNT;
         sendFutileCancels(20_000);
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
         venue.runForMs(4000);
@@ -289,6 +298,7 @@ class OverdueCancelScenarioTest {
     }
 
     private void startOutageWithSlowBacklog() {
+        maxSellCount = 3000;
         startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
         primaryLink = LinkConditions.IDEAL.withBitsPerSecond(2_000_000);
         sendFutileCancels(2000);

@@ -257,6 +257,10 @@ public final class HeldRequestTable {
         return sessions.version.isAtLeast(ClusterVersion.V3);
     }
 
+    private boolean dropsUnjournaledCopies() {
+        return sessions.version.isAtLeast(ClusterVersion.V5);
+    }
+
     private void markApplied(OrderRequestDecoder order, long logonId, long numbering) {
         if (isVersion3Active()) {
             int sessionId = order.sessionId();
@@ -309,8 +313,10 @@ public final class HeldRequestTable {
     void endEpoch(int sessionId) {
         int epoch = sessions.getEpoch(sessionId);
         if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
-            // An intact journal has every request whose notice was sent. The broker may give up any other.
-            if (!isVersion3Active() || sessions.mayHaveHeldRequests(sessionId)) {
+            if (sessions.hasReplayedIntactJournal(sessionId) && dropsUnjournaledCopies()) {
+                // That journal has every request whose notice was sent. The broker may gap-fill any other.
+                ranges.removeEpoch(sessionId, epoch);
+            } else if (!isVersion3Active() || sessions.mayHaveHeldRequests(sessionId)) {
                 skipNumbers(sessionId, epoch, Long.MAX_VALUE);
             }
             // The rejects between the copies were never committed, so the broker must resend their requests.

@@ -256,6 +256,10 @@ public final class SessionTable {
         return rows.getValue(sessionId, CONNECTION) != CLOSED && !rows.getFlag(sessionId, IS_JOURNAL_REPLAYED);
     }
 
+    boolean hasReplayedIntactJournal(int sessionId) {
+        return rows.getFlag(sessionId, IS_JOURNAL_REPLAYED) && !rows.getFlag(sessionId, IS_UNTRUSTED);
+    }
+
     /** Tells whether some node may have an uncommitted held request of the session's last connection. */
     boolean mayHaveHeldRequests(int sessionId) {
         boolean hasLostJournal = rows.getValue(sessionId, CONNECTION) != CLOSED

@@ -67,11 +67,6 @@ public interface GatewayFaults {
         }
 
         @Override
-        public boolean mayMissAnyCopyHolder(Interval interval) {
-            return true;
-        }
-
-        @Override
         public boolean mayBeUnreachable(Interval interval) {
             return true;
         }
@@ -111,9 +106,6 @@ public interface GatewayFaults {
 
     /** Returns whether the gateway's silence may have exceeded gateway_lost_timeout_ms during {@code interval}. */
     boolean mayExceedLostTimeout(Interval interval);
-
-    /** Returns whether any node that stores the gateway's copies may have been unreachable during {@code interval}. */
-    boolean mayMissAnyCopyHolder(Interval interval);
 
     /** Returns whether the gateway may have been down or cut off from a matcher during {@code interval}. */
     boolean mayBeUnreachable(Interval interval);

@@ -147,7 +147,7 @@ final class GatewayRecords {
         int noticeIndex = noticeIndexes.get(requestIndex);
         if (noticeIndex == 0) {
             // The gateway may have failed between its journal write and its copies, in either order.
-            return mayMissJournal(requestIndex, outcomeIndex) || mayMissUnjournaledCopy(requestIndex, outcomeIndex);
+            return mayMissJournal(requestIndex, outcomeIndex);
         }
         // The venue may have accepted a Logon whose reply never arrived, so each attempt counts.
         Integer connectIndex = addressesByConnectIndex.higherKey(noticeIndex);
@@ -164,19 +164,6 @@ final class GatewayRecords {
         // A notice that arrived only in a resend was committed, and so was its request.
         int noticeIndex = noticeIndexes.get(requestIndex);
         return noticeIndex != 0 && getFaultsAt(noticeIndex).mayLoseHeldRequest(getInterval(requestIndex, noticeIndex));
-    }
-
-    /** Without a notice, any one node may have the only copy, and the gateway's fault may precede its journal write. */
-    private boolean mayMissUnjournaledCopy(int requestIndex, int outcomeIndex) {
-        Integer connectIndex = addressesByConnectIndex.higherKey(requestIndex);
-        Integer logonIndex = logonIndexes.higher(requestIndex);
-        GatewayFaults faults = getFaultsAt(requestIndex);
-        return connectIndex != null
-                && logonIndex != null
-                && logonIndex < outcomeIndex
-                && history.getEvent(requestIndex, event).hasFlag(Event.GAP_FILLED)
-                && faults.mayHaveNodeFault(getInterval(requestIndex, connectIndex))
-                && faults.mayMissAnyCopyHolder(getInterval(connectIndex, logonIndex));
     }
 
     private boolean mayMissCopies(int requestIndex, int noticeIndex, Interval readInterval) {
