@@ -11,6 +11,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /** Applies the commands of one log entry in resumable steps. */
@@ -27,15 +28,18 @@ final class EntryApplier {
     private final Runnable startArchive;
     private final Runnable onVersion4Activated;
     private final ReportRetention retention;
+    private final IntConsumer freeRemovedRegions;
     private int appliedLength;
     private boolean isEntryStarted;
 
     EntryApplier(
-            EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener, int maxClusterVersion) {
+            EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener, EngineConfig config) {
         this.pipeline = pipeline;
         this.checksums = state.checksums;
         this.version = state.version;
-        this.maxClusterVersion = maxClusterVersion;
+        this.maxClusterVersion = config.maxClusterVersion();
+        this.freeRemovedRegions =
+                clusterVersion -> config.snapshot().layout().freeRemovedRegions(state.memory, clusterVersion);
         this.venue = state.venue;
         this.matching = state.matching;
         this.budget = budget;
@@ -111,5 +115,7 @@ final class EntryApplier {
         if (version.isAtLeast(ClusterVersion.V3)) {
             matching.startLinkingClOrdIds();
         }
+        // The steps above may have read a region that ends here.
+        freeRemovedRegions.accept(version.getVersion());
     }
 }

@@ -5,7 +5,6 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.snapshot.ImageFile;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotReader;
-import io.holdfast.engine.snapshot.StateLayout;
 import io.holdfast.engine.store.StagedSegmentVerifier;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.CallbackTask;
@@ -92,7 +91,7 @@ final class SnapshotLoader {
                     ClusterVersion.V1,
                     config.maxClusterVersion());
         }
-        Optional<String> mismatch = StateLayout.findMismatch(layouts, clusterVersion, regionNames);
+        Optional<String> mismatch = config.snapshot().layout().findMismatch(layouts, clusterVersion, regionNames);
         if (mismatch.isPresent()) {
             return new Result(
                     new SnapshotCheck.UnknownVersion("the file " + image.path() + " " + mismatch.get()), null);

@@ -311,7 +311,7 @@ final class StateLifecycle implements Agent {
                 pipeline,
                 new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured),
                 listener,
-                config.maxClusterVersion());
+                config);
     }
 
     private boolean isBackPressured() {

@@ -38,6 +38,7 @@ final class EngineFixture {
     final List<byte[]> log = new ArrayList<>();
     Engine engine;
     private final Simulator simulator;
+    private EngineConfig config;
 
     EngineFixture(long seed) {
         this(seed, EngineConfig.forSimulation());
@@ -48,8 +49,9 @@ final class EngineFixture {
     }
 
     EngineFixture(long seed, EngineConfig config, int clusterVersion) {
+        this.config = config;
         simulator = new Simulator(seed);
-        node = simulator.addNode("matcher-0", environment -> engine = new Engine(environment, config, listener));
+        node = simulator.addNode("matcher-0", environment -> engine = new Engine(environment, this.config, listener));
         node.start();
         assertThat(restoreSnapshot(List.of())).isTrue();
         applyCommands(
@@ -104,6 +106,13 @@ final class EngineFixture {
                 engine.getSessions().getClientEpoch(clientId),
                 engine.getSessions().getLastRequestNumber(clientId) + 1,
                 requests));
+    }
+
+    /** The caller then loads a snapshot. */
+    void restartEngine(EngineConfig newConfig) {
+        config = newConfig;
+        node.powerOff();
+        node.start();
     }
 
     void restartClient(int clientId, long journalMark) {

@@ -25,7 +25,7 @@ class StateLayoutTest {
     private record Layout(String className, Map<String, Long> regionVersions, Map<String, Long> constants) {
         boolean isCurrent() {
             return regionVersions.entrySet().stream()
-                    .allMatch(region -> StateLayout.getLayoutVersion(region.getKey()) == region.getValue());
+                    .allMatch(region -> StateLayout.CURRENT.getLayoutVersion(region.getKey()) == region.getValue());
         }
     }
 
@@ -33,7 +33,7 @@ class StateLayoutTest {
 
     @Test
     void recordsEveryRegionAtItsCurrentVersion() throws IOException {
-        assertThat(regionNames).allMatch(StateLayout::isListed);
+        assertThat(regionNames).allMatch(StateLayout.CURRENT::isListed);
         assertThat(readCurrentLayouts().stream()
                         .flatMap(layout -> layout.regionVersions.keySet().stream())
                         .distinct())
@@ -56,18 +56,18 @@ class StateLayoutTest {
 
     @Test
     void requiresEachRegionFromItsClusterVersionOn() {
-        assertThat(StateLayout.findMismatch(listLayoutsWithout("retention"), ClusterVersion.V1, regionNames))
+        assertThat(StateLayout.CURRENT.findMismatch(listLayoutsWithout("retention"), ClusterVersion.V1, regionNames))
                 .isEmpty();
-        assertThat(StateLayout.findMismatch(listLayoutsWithout("retention"), ClusterVersion.V2, regionNames))
+        assertThat(StateLayout.CURRENT.findMismatch(listLayoutsWithout("retention"), ClusterVersion.V2, regionNames))
                 .contains("lacks the region retention of cluster version 2");
-        assertThat(StateLayout.findMismatch(listLayoutsWithout("sessions"), ClusterVersion.V1, regionNames))
+        assertThat(StateLayout.CURRENT.findMismatch(listLayoutsWithout("sessions"), ClusterVersion.V1, regionNames))
                 .contains("lacks the region sessions of cluster version 1");
     }
 
     private Map<String, Integer> listLayoutsWithout(String missingName) {
         return regionNames.stream()
                 .filter(name -> !name.equals(missingName))
-                .collect(Collectors.toMap(name -> name, StateLayout::getLayoutVersion));
+                .collect(Collectors.toMap(name -> name, StateLayout.CURRENT::getLayoutVersion));
     }
 
     private static List<String> listRegionNames() {

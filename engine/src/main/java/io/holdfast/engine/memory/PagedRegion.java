@@ -43,6 +43,7 @@ public final class PagedRegion {
     private long allocatedPrefixSize;
     private long endAddress;
     private @Nullable CapturedRegion capture;
+    private boolean isClearPending;
 
     PagedRegion(ChunkAllocator allocator, String name) {
         chunkShift = Integer.numberOfTrailingZeros(Math.min(allocator.getChunkSize(), MAX_CHUNK_SIZE));
@@ -101,6 +102,14 @@ public final class PagedRegion {
         updateViews();
     }
 
+    /** Frees the memory of a region that is no longer used, once no capture needs it. */
+    public void clearAfterCapture() {
+        isClearPending = capture != null;
+        if (!isClearPending) {
+            clear();
+        }
+    }
+
     public void clear(long address, int length) {
         prepareWrite(address, length);
         wrapRange(address, length).setMemory(0, length, (byte) 0);
@@ -136,6 +145,9 @@ public final class PagedRegion {
     /** Must be called again whenever the scan of {@code capture} advances, and with null when it ends. */
     void setCapture(@Nullable CapturedRegion capture) {
         this.capture = capture;
+        if (isClearPending) {
+            clearAfterCapture();
+        }
         updateViews();
     }
 

@@ -1,9 +1,11 @@
 package io.holdfast.engine.snapshot;
 
 import com.github.luben.zstd.util.Native;
+import io.holdfast.engine.memory.PageSink;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.RegionLoader;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.snapshot.RegionMigration.PageConverter;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
 import java.io.IOException;
@@ -24,6 +26,7 @@ public final class SnapshotReader {
     private final StateMemory memory;
     private final FileExtent image;
     private final List<PagedRegion> regions = new ArrayList<>();
+    private final List<List<PageConverter>> upgradesByRegion = new ArrayList<>();
     private int writeId;
 
     public SnapshotReader(Disk disk, SnapshotConfig config, StateMemory memory, FileExtent image) {
@@ -56,6 +59,7 @@ public final class SnapshotReader {
                     String name = buffer.getStringWithoutLengthUtf8(offset, length);
                     layoutVersions.put(name, (int) -address);
                     regions.add(memory.getRegion(name));
+                    upgradesByRegion.add(config.layout().listUpgrades(name, (int) -address));
                 }
             });
         }
@@ -68,6 +72,9 @@ public final class SnapshotReader {
      */
     public void readPart(int partIndex, int partCount) throws IOException {
         RegionLoader[] loaders = regions.stream().map(RegionLoader::new).toArray(RegionLoader[]::new);
+        PageSink sink = new ConvertingPageSink(
+                upgradesByRegion,
+                (regionIndex, address, buffer, offset) -> loaders[regionIndex].putPage(address, buffer, offset));
         try (Arena arena = Arena.ofConfined()) {
             GroupReader reader = new GroupReader(disk, config, image, arena);
             if (reader.getWriteId() != writeId) {
@@ -76,7 +83,7 @@ public final class SnapshotReader {
             for (int groupIndex = reader.getGroupCount() - 1 - partIndex; groupIndex >= 0; groupIndex -= partCount) {
                 reader.readGroup(groupIndex, (regionIndex, address, buffer, offset, _) -> {
                     if (address >= 0) {
-                        loaders[regionIndex].putPage(address, buffer, offset);
+                        sink.onPage(regionIndex, address, buffer, offset);
                     }
                 });
             }

@@ -94,22 +94,25 @@ public final class SnapshotWriter implements Agent {
                 writeId);
         this.frameWriter = isCompressed ? new FrameWriter(blockWriter, pool.takeBlock()) : null;
         this.currentBlock = pool.takeBlock();
-        List<String> names = memory.getRegionNames().stream()
-                .filter(name -> StateLayout.isInImage(name, clusterVersion))
-                .toList();
+        StateLayout layout = config.layout();
+        List<String> names = layout.listImageRegions(memory.getRegionNames(), clusterVersion);
         for (int regionIndex = 0; regionIndex < names.size(); regionIndex++) {
             byte[] name = names.get(regionIndex).getBytes(StandardCharsets.UTF_8);
             addEntry(
                     regionIndex,
-                    -StateLayout.getLayoutVersion(names.get(regionIndex)),
+                    -layout.getImageLayoutVersion(names.get(regionIndex), clusterVersion),
                     new UnsafeBuffer(name),
                     0,
                     name.length);
         }
         this.capture = memory.startCapture(
                 names,
-                (regionIndex, address, buffer, offset) ->
-                        addEntry(regionIndex, address, buffer, offset, PagedRegion.PAGE_SIZE));
+                new ConvertingPageSink(
+                        names.stream()
+                                .map(name -> layout.listDowngrades(name, clusterVersion))
+                                .toList(),
+                        (regionIndex, address, buffer, offset) ->
+                                addEntry(regionIndex, address, buffer, offset, PagedRegion.PAGE_SIZE)));
     }
 
     public boolean isBackPressured() {

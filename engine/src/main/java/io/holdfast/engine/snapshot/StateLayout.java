@@ -1,24 +1,35 @@
 package io.holdfast.engine.snapshot;
 
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.engine.snapshot.RegionMigration.PageConverter;
 import io.holdfast.protocol.ClusterVersion;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The layout version of each state region, and the cluster version from which an image must hold it. A change to a
- * region's fields raises its layout version, and needs a migration from the earlier one. StateLayoutTest enforces this.
+ * The regions that an image of each cluster version holds, and their layout versions. An image has the layout of its cluster
+ * version, so that a peer of the previous release can install it. A change to a region's fields needs {@link #withMigration},
+ * which StateLayoutTest enforces. See "Changing the layout" in docs/storage.md.
  */
 public final class StateLayout {
-    private record Region(int layoutVersion, int sinceClusterVersion) {}
+    private record Region(int firstLayoutVersion, int sinceClusterVersion) {}
 
     /** What a region that is not listed has. */
     private static final Region UNRELEASED_REGION = new Region(1, ClusterVersion.LATEST);
 
-    private static final Map<String, Region> REGIONS = new TreeMap<>();
+    /** The layout of this release. Its migrations and removals are appended here. */
+    public static final StateLayout CURRENT = new StateLayout();
 
-    static {
+    private final Map<String, Region> regions = new TreeMap<>();
+    private final Map<String, List<RegionMigration>> migrations = new TreeMap<>();
+    private final Map<String, Integer> removalVersions = new TreeMap<>();
+
+    private StateLayout() {
         addRegions(new Region(1, ClusterVersion.V1), """
                 checksum-history clients directory.definitions directory.firms directory.rows
                 directory.sender-comp-ids matching.barriers matching.cancelSweeps matching.clOrdIds.buckets
@@ -31,7 +42,10 @@ public final class StateLayout {
                 store.header store.mark-passes venue
                 """);
         addRegions(new Region(1, ClusterVersion.V4), "held-requests.lost-epochs venue.day-start");
-        addRegions(new Region(1, ClusterVersion.V5), "moving-sessions.entry-time");
+        addRegions(new Region(1, ClusterVersion.V5), """
+                moving-sessions.entry-time
+                matching.orderExtensions matching.orderExtensions.buckets matching.orderExtensions.overflow
+                """);
         addRegions(new Region(1, ClusterVersion.V2), """
                 budget.quota change-set.header change-set.rows cluster-version held-requests.applied
                 held-requests.applied.free-nodes held-requests.applied.lists held-requests.applied.nodes
@@ -67,20 +81,50 @@ public final class StateLayout {
                 """);
     }
 
-    private StateLayout() {}
-
-    public static boolean isListed(String regionName) {
-        return REGIONS.containsKey(regionName);
+    private StateLayout(StateLayout source) {
+        regions.putAll(source.regions);
+        migrations.putAll(source.migrations);
+        removalVersions.putAll(source.removalVersions);
     }
 
-    /** Tells whether an image of {@code clusterVersion} lists the region. An earlier release refuses any other. */
-    static boolean isInImage(String regionName, int clusterVersion) {
-        return REGIONS.getOrDefault(regionName, UNRELEASED_REGION).sinceClusterVersion
-                <= Math.max(clusterVersion, ClusterVersion.V2);
+    /** Returns a layout whose images hold a further region from {@code clusterVersion} on. */
+    public StateLayout withRegion(String regionName, int clusterVersion) {
+        StateLayout layout = new StateLayout(this);
+        layout.regions.put(regionName, new Region(1, clusterVersion));
+        return layout;
     }
 
-    public static int getLayoutVersion(String regionName) {
-        return REGIONS.getOrDefault(regionName, UNRELEASED_REGION).layoutVersion;
+    /** Returns a layout in which the region has its next layout version. */
+    public StateLayout withMigration(String regionName, RegionMigration migration) {
+        List<RegionMigration> chain = new ArrayList<>(getMigrations(regionName));
+        if (!chain.isEmpty() && chain.getLast().clusterVersion() > migration.clusterVersion()) {
+            throw new IllegalArgumentException("the region " + regionName + " has a migration after cluster version "
+                    + migration.clusterVersion());
+        }
+        chain.add(migration);
+        StateLayout layout = new StateLayout(this);
+        layout.migrations.put(regionName, chain);
+        return layout;
+    }
+
+    /**
+     * Returns a layout in which the region ends with the activation of {@code clusterVersion}. Earlier images still hold it,
+     * so its owner may be deleted only if no result of an earlier version depends on it.
+     */
+    public StateLayout withRemoval(String regionName, int clusterVersion) {
+        StateLayout layout = new StateLayout(this);
+        layout.removalVersions.put(regionName, clusterVersion);
+        return layout;
+    }
+
+    public boolean isListed(String regionName) {
+        return regions.containsKey(regionName);
+    }
+
+    /** Returns the version of the region in memory. */
+    public int getLayoutVersion(String regionName) {
+        return getRegion(regionName).firstLayoutVersion
+                + getMigrations(regionName).size();
     }
 
     /**
@@ -90,28 +134,87 @@ public final class StateLayout {
      * @param clusterVersion the image's active cluster version
      * @param regionNames the regions that this release uses
      */
-    public static Optional<String> findMismatch(
+    public Optional<String> findMismatch(
             Map<String, Integer> imageLayouts, int clusterVersion, Collection<String> regionNames) {
         for (Map.Entry<String, Integer> entry : imageLayouts.entrySet()) {
             String name = entry.getKey();
-            if (!regionNames.contains(name)) {
+            if (isRemoved(name, clusterVersion) || !(regionNames.contains(name) || removalVersions.containsKey(name))) {
                 return Optional.of("has the unknown region " + name);
             }
-            if (entry.getValue() != getLayoutVersion(name)) {
+            if (!canLoad(name, entry.getValue())) {
                 return Optional.of("has layout version " + entry.getValue() + " of the region " + name + ", expected "
+                        + (migrations.containsKey(name) ? getRegion(name).firstLayoutVersion + " to " : "")
                         + getLayoutVersion(name));
             }
         }
         return regionNames.stream()
-                .filter(name -> !imageLayouts.containsKey(name)
-                        && REGIONS.getOrDefault(name, UNRELEASED_REGION).sinceClusterVersion <= clusterVersion)
+                .filter(name -> !imageLayouts.containsKey(name) && isInVersion(name, clusterVersion))
                 .findFirst()
                 .map(name -> "lacks the region " + name + " of cluster version " + clusterVersion);
     }
 
-    private static void addRegions(Region region, String names) {
+    /** Frees the regions that have ended by {@code clusterVersion}. No rule of that version may read them. */
+    public void freeRemovedRegions(StateMemory memory, int clusterVersion) {
+        memory.getRegionNames().stream()
+                .filter(name -> isRemoved(name, clusterVersion))
+                .forEach(name -> memory.getRegion(name).clearAfterCapture());
+    }
+
+    /** Returns the regions of an image. The release that introduced {@code clusterVersion} accepts exactly these. */
+    List<String> listImageRegions(List<String> memoryRegionNames, int clusterVersion) {
+        return Stream.concat(memoryRegionNames.stream(), removalVersions.keySet().stream())
+                .distinct()
+                .filter(name -> isInVersion(name, Math.max(clusterVersion, ClusterVersion.V2)))
+                .toList();
+    }
+
+    int getImageLayoutVersion(String regionName, int clusterVersion) {
+        return getLayoutVersion(regionName)
+                - listDowngrades(regionName, clusterVersion).size();
+    }
+
+    /** Returns the conversions from the memory to an image of {@code clusterVersion}, in order. */
+    List<PageConverter> listDowngrades(String regionName, int clusterVersion) {
+        return getMigrations(regionName).reversed().stream()
+                .filter(migration -> migration.clusterVersion() > clusterVersion)
+                .map(RegionMigration::downgrade)
+                .toList();
+    }
+
+    /** Returns the conversions from an image to the memory, in order; none for a version that {@link #findMismatch} refuses. */
+    List<PageConverter> listUpgrades(String regionName, int layoutVersion) {
+        return canLoad(regionName, layoutVersion)
+                ? getMigrations(regionName).stream()
+                        .skip(layoutVersion - getRegion(regionName).firstLayoutVersion)
+                        .map(RegionMigration::upgrade)
+                        .toList()
+                : List.of();
+    }
+
+    private boolean canLoad(String regionName, int layoutVersion) {
+        return layoutVersion >= getRegion(regionName).firstLayoutVersion
+                && layoutVersion <= getLayoutVersion(regionName);
+    }
+
+    private boolean isInVersion(String regionName, int clusterVersion) {
+        return getRegion(regionName).sinceClusterVersion <= clusterVersion && !isRemoved(regionName, clusterVersion);
+    }
+
+    private boolean isRemoved(String regionName, int clusterVersion) {
+        return removalVersions.getOrDefault(regionName, Integer.MAX_VALUE) <= clusterVersion;
+    }
+
+    private Region getRegion(String regionName) {
+        return regions.getOrDefault(regionName, UNRELEASED_REGION);
+    }
+
+    private List<RegionMigration> getMigrations(String regionName) {
+        return migrations.getOrDefault(regionName, List.of());
+    }
+
+    private void addRegions(Region region, String names) {
         for (String name : names.strip().split("\\s+", -1)) {
-            REGIONS.put(name, region);
+            regions.put(name, region);
         }
     }
 }

@@ -9,6 +9,7 @@ import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -45,6 +46,9 @@ public final class Orders extends RecordPool {
     private static final int INSTRUMENT_SHIFT = 13;
     private static final int ENUM_MASK = 3;
 
+    /** The order type bits of an order with a record in {@link OrderExtensions}. No earlier release wrote this value. */
+    private static final int EXTENDED_TYPE = 3;
+
     private static final int MARKET = OrderType.MARKET.value();
     private static final int LIMIT = OrderType.LIMIT.value();
     private static final int GOOD_TILL_CANCEL = TimeInForce.GOOD_TILL_CANCEL.value();
@@ -58,13 +62,17 @@ public final class Orders extends RecordPool {
     private final AttributePool attributes;
     private final Attributes storedAttributes = new Attributes();
     private final AttributeMerger merger;
+    private final ActiveVersion version;
+    private final OrderExtensions extensions;
 
     public Orders(StateMemory memory, TextPool clOrdIdTexts, TextPool texts, AttributePool attributes) {
         super(memory, "matching.orders", RECORD_SIZE);
         this.clOrdIdTexts = clOrdIdTexts;
         this.texts = texts;
         this.attributes = attributes;
-        this.merger = new AttributeMerger(new ActiveVersion(memory));
+        this.version = new ActiveVersion(memory);
+        this.merger = new AttributeMerger(version);
+        this.extensions = new OrderExtensions(memory);
     }
 
     /** Takes the enums' encoded values. */
@@ -103,6 +111,31 @@ public final class Orders extends RecordPool {
         if (changesAccount(order, request) || !request.attributes.isEmpty()) {
             setAccountAndAttributes(order, request);
         }
+    }
+
+    /** Changes {@link #measureBytes}, so a new order gets its terms before its ClOrdID, which charges the session. */
+    public void setExtendedTerms(int order, ExtendedTerms terms) {
+        if (terms.equals(ExtendedTerms.NONE)) {
+            removeExtendedTerms(order);
+            return;
+        }
+        if (!hasExtendedTerms(order)) {
+            if (!version.isAtLeast(ClusterVersion.V5)) {
+                throw new IllegalStateException(
+                        "an image of cluster version " + version.getVersion() + " cannot hold " + terms);
+            }
+            extensions.addOrder(order, getOrderTypeBits(order));
+            setOrderTypeBits(order, EXTENDED_TYPE);
+        }
+        extensions.setTerms(order, terms);
+    }
+
+    public boolean hasExtendedTerms(int order) {
+        return getOrderTypeBits(order) == EXTENDED_TYPE;
+    }
+
+    public ExtendedTerms getExtendedTerms(int order) {
+        return hasExtendedTerms(order) ? extensions.getTerms(order) : ExtendedTerms.NONE;
     }
 
     /** Tells whether {@link #setTerms} can keep every regulatory field. */
@@ -155,6 +188,7 @@ public final class Orders extends RecordPool {
     }
 
     public void freeOrder(int order) {
+        removeExtendedTerms(order);
         texts.freeText(getAccountHandle(order));
         attributes.freeAttributes(getAttributesHandle(order));
         freeRecord(order);
@@ -162,9 +196,10 @@ public final class Orders extends RecordPool {
 
     /** Returns about how much memory the order takes without its ClOrdIDs. */
     public int measureBytes(int order) {
-        return hasAccountOrAttributes(order)
+        int byteCount = hasAccountOrAttributes(order)
                 ? RECORD_SIZE * 3 / 2 + loadAttributes(order, storedAttributes).getFieldLength()
                 : RECORD_SIZE;
+        return hasExtendedTerms(order) ? byteCount + OrderExtensions.BYTES_PER_ORDER : byteCount;
     }
 
     public int getHighestOrder() {
@@ -227,7 +262,8 @@ public final class Orders extends RecordPool {
     }
 
     public int getOrderTypeValue(int order) {
-        return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK;
+        int typeBits = getOrderTypeBits(order);
+        return typeBits == EXTENDED_TYPE ? extensions.getOrderType(order) : typeBits;
     }
 
     public boolean isMarketOrder(int order) {
@@ -341,6 +377,24 @@ public final class Orders extends RecordPool {
 
     private int getAttributesHandle(int order) {
         return Math.max(0, -getInt(order, ACCOUNT_OR_ATTRIBUTES));
+    }
+
+    private void removeExtendedTerms(int order) {
+        if (hasExtendedTerms(order)) {
+            setOrderTypeBits(order, extensions.getOrderType(order));
+            extensions.removeOrder(order);
+        }
+    }
+
+    private int getOrderTypeBits(int order) {
+        return getBitFields(order) >>> ORDER_TYPE_SHIFT & ENUM_MASK;
+    }
+
+    private void setOrderTypeBits(int order, int typeBits) {
+        putInt(
+                order,
+                BIT_FIELDS,
+                (getBitFields(order) & ~(ENUM_MASK << ORDER_TYPE_SHIFT)) | typeBits << ORDER_TYPE_SHIFT);
     }
 
     private int getBitFields(int order) {

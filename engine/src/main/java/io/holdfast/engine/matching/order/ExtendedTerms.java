@@ -1,0 +1,11 @@
+package io.holdfast.engine.matching.order;
+
+/**
+ * The terms that few orders have, and for which the order's record has no room. An absent term is 0.
+ *
+ * @param timeInForce the encoded TimeInForce, if it is beyond the four that the order's record can hold
+ * @param expireEpochDay ExpireDate(432), in days since 1970
+ */
+public record ExtendedTerms(boolean isPostOnly, int timeInForce, int maxFloor, int minQuantity, int expireEpochDay) {
+    public static final ExtendedTerms NONE = new ExtendedTerms(false, 0, 0, 0, 0);
+}
