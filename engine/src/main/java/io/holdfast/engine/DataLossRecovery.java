@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.feed.FeedSessions;
 import io.holdfast.engine.session.LostHistory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
@@ -34,6 +35,9 @@ final class DataLossRecovery {
             state.matching.getControls().markLostOrderIds(lastKeptOrderId);
             state.gateways.addChange();
             endConnections(state);
+        }
+        if (FeedSessions.hasFeed(state.version.getVersion())) {
+            state.matching.getFeedSessions().requestNewSession(Math.max(timestampNs, command.recoveryTimeNs()));
         }
         // The ExecID of a pending notice is made of its session's epoch.
         state.numbering.raiseEpochs(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));

@@ -1,11 +1,18 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.session.SessionListener;
+import io.holdfast.protocol.BookListener;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the engine's events on the event loop of every replica. It may call the engine's queries, and no more. */
 public interface EngineListener extends SessionListener {
+    /** Returns null on a replica that publishes no market data. Any thread may call it. */
+    default @Nullable BookListener getBookListener() {
+        return null;
+    }
+
     /** The bytes are valid during the call. A drop copy is a further call with its own session and index. */
     default void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {}
 

@@ -76,6 +76,7 @@ final class EngineState {
 
         this.matching = new MatchingEngine(
                 memory, new ReportRouter(store, streams, runRecorder, directory, venue, listener), pipeline);
+        matching.getFeedSessions().setListener(listener.getBookListener());
         this.sessions = new SessionTable(memory, directory, streams, runs, matching::hasUnreportedExpiries);
         this.heldRequests = new HeldRequestTable(
                 memory,

@@ -4,6 +4,7 @@ import static io.holdfast.engine.MessageValidator.MALFORMED;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.engine.matching.MatchingEngine;
+import io.holdfast.engine.matching.feed.FeedSessions;
 import io.holdfast.engine.session.ReportRetention;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -16,10 +17,13 @@ import org.agrona.DirectBuffer;
 
 /** Applies the commands of one log entry in resumable steps. */
 final class EntryApplier {
+    private static final int LISTED_ORDERS_PER_STEP = 2048;
+
     private final ActiveVersion version;
     private final int maxClusterVersion;
     private final VenueState venue;
     private final MatchingEngine matching;
+    private final FeedSessions feedSessions;
     private final ReportChecksums checksums;
     private final Pipeline pipeline;
     private final StepBudget budget;
@@ -42,6 +46,7 @@ final class EntryApplier {
                 clusterVersion -> config.snapshot().layout().freeRemovedRegions(state.memory, clusterVersion);
         this.venue = state.venue;
         this.matching = state.matching;
+        this.feedSessions = matching.getFeedSessions();
         this.budget = budget;
         this.startArchive = state::startArchive;
         this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
@@ -50,11 +55,20 @@ final class EntryApplier {
         this.commands = new CommandApplier(state, budget, listener);
     }
 
+    /** Lists the books for market data without waiting for the next entry, and returns the work count. */
+    int continueListing() {
+        return feedSessions.continueListing(LISTED_ORDERS_PER_STEP) || feedSessions.isBackPressured() ? 0 : 1;
+    }
+
     boolean applyEntry(long index, long timestampNs, DirectBuffer source, int sourceOffset, int length) {
+        if (!feedSessions.continueListing(LISTED_ORDERS_PER_STEP) || feedSessions.isBackPressured()) {
+            return false;
+        }
         int offset = pipeline.startEntry(index, source, sourceOffset, length);
         DirectBuffer buffer = pipeline.getBuffer();
         budget.startStep();
         if (!isEntryStarted) {
+            feedSessions.startEntry(timestampNs);
             commands.startEntry(timestampNs, buffer, offset, length);
             isEntryStarted = true;
         }
@@ -83,6 +97,7 @@ final class EntryApplier {
         appliedLength = 0;
         isEntryStarted = false;
         pipeline.finishEntry();
+        feedSessions.finishEntry();
         venue.setAppliedIndex(index);
         checksums.finishEntry(index);
         return true;
@@ -108,6 +123,9 @@ final class EntryApplier {
         }
         if (previousVersion < ClusterVersion.V4 && clusterVersion >= ClusterVersion.V4) {
             onVersion4Activated.run();
+        }
+        if (!FeedSessions.hasFeed(previousVersion) && FeedSessions.hasFeed(clusterVersion)) {
+            feedSessions.requestNewSession(timestampNs);
         }
         if (startsVersion3) {
             startArchive.run();

@@ -149,7 +149,8 @@ final class StateLifecycle implements Agent {
         allocator.doWork();
         pipeline.doWork();
         state.store.doWork(pipeline.hasBacklog());
-        return (compactor == null ? 0 : compactor.doWork())
+        return applier.continueListing()
+                + (compactor == null ? 0 : compactor.doWork())
                 + (snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs));
     }
 

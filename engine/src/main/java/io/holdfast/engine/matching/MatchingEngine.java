@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
 import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
+import io.holdfast.engine.matching.feed.FeedSessions;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.OpenOrderSampler;
 import io.holdfast.engine.matching.order.Request;
@@ -46,6 +47,7 @@ public final class MatchingEngine {
     private final OrderCommands commands;
     private final RequestHandler handler;
     private final VenueControls controls;
+    private final FeedSessions feedSessions;
     private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
 
@@ -86,6 +88,14 @@ public final class MatchingEngine {
         commands = new OrderCommands(state, resolver, recorder, validator, closer, matcher, sweeps, reports);
         handler = new RequestHandler(state, resolver, recorder, commands, validator, sweeps, statusPublisher, reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
+        feedSessions = new FeedSessions(
+                state.bookEvents,
+                state.counters,
+                state.orders,
+                state.instruments,
+                state.books,
+                state.barriers,
+                sweeps::hasWork);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
@@ -111,6 +121,7 @@ public final class MatchingEngine {
         Instrument current = state.instruments.findInstrument(definition);
         if (current != null) {
             statusPublisher.onInstrumentDefined(previous, current);
+            state.bookEvents.onInstrumentDefined(previous, current);
         }
         state.depthIndex.dropDepthsWithOtherTickSize();
         return outcome;
@@ -136,6 +147,10 @@ public final class MatchingEngine {
 
     public VenueControls getControls() {
         return controls;
+    }
+
+    public FeedSessions getFeedSessions() {
+        return feedSessions;
     }
 
     public RequestStages getStages() {
@@ -338,6 +353,7 @@ public final class MatchingEngine {
         long previousBarrier = state.counters.getEndOfDayBarrier();
         state.counters.startNextDay();
         state.instruments.closeDay();
+        state.bookEvents.onDayClosed();
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {

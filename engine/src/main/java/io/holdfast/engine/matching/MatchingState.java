@@ -18,6 +18,7 @@ import io.holdfast.engine.matching.clordid.RequestPositions;
 import io.holdfast.engine.matching.controls.Firms;
 import io.holdfast.engine.matching.controls.SessionPolicies;
 import io.holdfast.engine.matching.controls.TradingHours;
+import io.holdfast.engine.matching.feed.BookEvents;
 import io.holdfast.engine.matching.order.Counters;
 import io.holdfast.engine.matching.order.LostOrderIds;
 import io.holdfast.engine.matching.order.MatchingRules;
@@ -60,6 +61,7 @@ final class MatchingState {
     final SweepQueue sweepQueue;
     final DepthIndex depthIndex;
     final MatchingRules rules;
+    final BookEvents bookEvents;
 
     MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
@@ -81,13 +83,14 @@ final class MatchingState {
         sessionOrders = new SessionOrders(memory, orders, counters);
         firms = new Firms(memory, policies, orders, sessionOrders);
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
-        barriers = new CancelBarriers(memory, sessionRecords, orders, counters);
+        bookEvents = new BookEvents(memory, orders, instruments, hours.isOpen());
+        barriers = new CancelBarriers(memory, sessionRecords, orders, counters, bookEvents);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
         lostOrderIds = new LostOrderIds(memory);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
-        selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue);
+        selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue, bookEvents);
     }
 
     ClOrdIdResolver createResolver(ClOrdIdResolver.BarrierApplier barrierApplier) {

@@ -21,6 +21,7 @@ final class OrderCloser {
     void closeOrder(int sessionId, int order, byte status, Reason reason) {
         state.firms.removeOrder(sessionId, order);
         state.books.removeOrder(order);
+        state.bookEvents.onOrderRemoved(order);
         state.sessionOrders.removeOrder(sessionId, order);
         // A day order that is swept after the close still belongs to the day that ended.
         boolean belongsToEarlierDay =

@@ -192,8 +192,10 @@ final class OrderCommands {
         boolean keepsPriority = request.price == orders.getPrice(order) && request.quantity < orders.getQuantity(order);
         if (keepsPriority) {
             state.depthIndex.onQuantityLowered(order, request.quantity - orders.getFilledQuantity(order));
+            state.bookEvents.onOrderReduced(order, request.quantity - orders.getFilledQuantity(order));
         } else {
             state.books.removeOrder(order);
+            state.bookEvents.onOrderRemoved(order);
         }
         state.firms.removeOrder(request.sessionId, order);
         setTerms(order, request);

@@ -227,6 +227,7 @@ final class OrderMatcher {
             state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
+        state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
         fillOrder(taker.sessionId, taker.order, tradeId, quantity, price);
         fillOrder(makerSessionId, maker, tradeId, quantity, price);
         if (!orders.isOpen(taker.order)) {
@@ -293,6 +294,7 @@ final class OrderMatcher {
                 state.bands.setReferencePrice(orders.getInstrumentIndex(order), orders.getPrice(order));
             }
             state.sessionOrders.addOrder(taker.sessionId, order);
+            state.bookEvents.onOrderAdded(taker.sessionId, order);
             if (books.addOrder(taker.sessionId, order)) {
                 extender.startForAddedOrder(order);
                 phase = Phase.INDEXING;

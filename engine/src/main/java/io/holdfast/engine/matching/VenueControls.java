@@ -23,7 +23,7 @@ public final class VenueControls {
     /** Opens or closes the venue as the calendar says. It must precede the commands of each entry. */
     public void advanceTime(long timestampNs) {
         if (state.hours.advanceTime(timestampNs)) {
-            statusPublisher.onVenueOpenedOrClosed();
+            onVenueOpenedOrClosed();
         }
     }
 
@@ -100,9 +100,14 @@ public final class VenueControls {
         state.firms.encodeFirm(firmId, encoder);
     }
 
+    private void onVenueOpenedOrClosed() {
+        statusPublisher.onVenueOpenedOrClosed();
+        state.bookEvents.setVenueOpen(state.hours.isOpen());
+    }
+
     private void setDataLossTimeNs(long timeNs) {
         if (state.hours.setDataLossTimeNs(timeNs)) {
-            statusPublisher.onVenueOpenedOrClosed();
+            onVenueOpenedOrClosed();
         }
     }
 }

@@ -79,6 +79,7 @@ public final class StateLayout {
                 matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow
                 matching.supersededBarriers.sessions matching.positions.excessSeqNums matching.clOrdIds.displaced
                 """);
+        addRegions(new Region(1, ClusterVersion.V5), "feed.session");
     }
 
     private StateLayout(StateLayout source) {

@@ -4,6 +4,7 @@ import static io.holdfast.engine.matching.order.SessionRecord.UNSWEPT_BARRIER;
 
 import io.holdfast.engine.matching.book.Barriers;
 import io.holdfast.engine.matching.book.LevelRuns;
+import io.holdfast.engine.matching.feed.BookEvents;
 import io.holdfast.engine.matching.order.Counters;
 import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Orders;
@@ -49,6 +50,7 @@ public final class CancelBarriers implements Barriers {
     private final HashIndex instrumentIndex;
     private final Orders orders;
     private final Counters counters;
+    private final BookEvents bookEvents;
 
     private final IntPredicate hasLookupKey = this::hasLookupKey;
     private long addedCount;
@@ -57,7 +59,8 @@ public final class CancelBarriers implements Barriers {
     private long latestBarrier;
     private Reason earliestReason = Reason.NONE;
 
-    public CancelBarriers(StateMemory memory, RecordTable sessionRecords, Orders orders, Counters counters) {
+    public CancelBarriers(
+            StateMemory memory, RecordTable sessionRecords, Orders orders, Counters counters, BookEvents bookEvents) {
         this.sessionRecords = sessionRecords;
         this.sessionBarriers = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
@@ -66,6 +69,7 @@ public final class CancelBarriers implements Barriers {
         this.version = new ActiveVersion(memory);
         this.orders = orders;
         this.counters = counters;
+        this.bookEvents = bookEvents;
     }
 
     /**
@@ -88,6 +92,8 @@ public final class CancelBarriers implements Barriers {
             }
         }
         markUnswept(sessionId, counters.getLastOrderId(), instrument, side);
+        // No cluster version with a feed has an earlier barrier.
+        bookEvents.onOrdersCancelled(sessionId, instrument, side, /* includesGoodTillCancel= */ true);
     }
 
     /** Tells whether earlier mass cancels of exactly this {@code instrument} cover {@code orderId} on all selected sides. */
@@ -225,6 +231,7 @@ public final class CancelBarriers implements Barriers {
         keepIfDecisive(sessionId, offset, sessionBarriers.getLong(sessionId, offset), getUnsweptBarrier(sessionId));
         sessionBarriers.putLong(sessionId, offset, barrier);
         markUnswept(sessionId, barrier, 0, FixCodes.BOTH_SIDES);
+        bookEvents.onOrdersCancelled(sessionId, 0, FixCodes.BOTH_SIDES, offset == OPERATOR_BARRIER);
     }
 
     private void markUnswept(int sessionId, long barrier, int instrument, byte side) {

@@ -7,6 +7,7 @@ import io.holdfast.engine.matching.book.BookDepth;
 import io.holdfast.engine.matching.book.DepthIndex;
 import io.holdfast.engine.matching.book.LevelRuns;
 import io.holdfast.engine.matching.book.PriceLevels;
+import io.holdfast.engine.matching.feed.BookEvents;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.table.RecordTable;
 
@@ -21,13 +22,16 @@ public final class SelfTradeCancels {
     private final LevelRuns runs;
     private final DepthIndex depthIndex;
     private final SweepQueue sweepQueue;
+    private final BookEvents bookEvents;
 
     public SelfTradeCancels(
             RecordTable sessionRecords,
             Orders orders,
             PriceLevels levels,
             DepthIndex depthIndex,
-            SweepQueue sweepQueue) {
+            SweepQueue sweepQueue,
+            BookEvents bookEvents) {
+        this.bookEvents = bookEvents;
         this.sweepQueue = sweepQueue;
         this.sessionRecords = sessionRecords;
         this.orders = orders;
@@ -43,6 +47,7 @@ public final class SelfTradeCancels {
     /** Queues a detached run of one session. {@code bookOrder} is any order of the book that the run has left. */
     public void addRun(int sessionId, int run, int bookOrder) {
         runs.markQueued(run);
+        bookEvents.onRunRemoved(levels.getOrder(run, PriceLevels.FIRST_ORDER));
         if (hasRuns(sessionId)) {
             runs.setNextQueuedRun(sessionRecords.getInt(sessionId, LAST_SELF_TRADE_RUN), run);
         } else {

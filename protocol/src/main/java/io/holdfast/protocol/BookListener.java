@@ -1,0 +1,50 @@
+package io.holdfast.protocol;
+
+/**
+ * Receives the changes of the visible books, in batches: first a listing of the whole state, and then one batch for each log
+ * entry. The calls of an entry are the same on every replica. Instrument IDs start at 1.
+ */
+public interface BookListener {
+    int ALL_INSTRUMENTS = 0;
+
+    /** While this holds, the engine yields instead of applying or listing more. */
+    boolean isBackPressured();
+
+    /** Voids all earlier calls. A listing follows once the state has a feed session. */
+    void onBooksDiscarded();
+
+    /** The listing starts the session if {@code isNewSession}, and otherwise describes a restored state. */
+    void onListingStarted(long feedSessionId, boolean isNewSession, int day);
+
+    void onEntryStarted(long timestampNs);
+
+    void onInstrumentDefined(int instrumentId, String symbol, long tickSize, long lotSize);
+
+    /** {@code marketStatus} is one of the states of {@link MarketStatus}. */
+    void onPhaseChanged(int instrumentId, byte marketStatus);
+
+    void onOrderAdded(
+            long orderId,
+            int sessionId,
+            int instrumentId,
+            boolean isBuy,
+            boolean isGoodTillCancel,
+            long price,
+            int quantity);
+
+    void onOrderReduced(long orderId, int remainingQuantity);
+
+    void onOrderExecuted(long orderId, long tradeId, long price, int quantity);
+
+    /** Also called for orders that are not visible: those that never rested, and those that an earlier call has removed. */
+    void onOrderRemoved(long orderId);
+
+    /** Cancels a session's orders on one side of an instrument, or of {@link #ALL_INSTRUMENTS}. */
+    void onOrdersCancelled(int sessionId, int instrumentId, boolean isBuy, boolean includesGoodTillCancel);
+
+    /** Expires all orders that are not good till cancel. */
+    void onDayClosed();
+
+    /** {@code allocatedMessageCount} counts the feed session's messages so far, and the last one of each visible order. */
+    void onBatchEnded(long allocatedMessageCount);
+}
