@@ -94,6 +94,18 @@ public final class FixWriter {
         endField(index + TimestampEncoder.ENCODED_LENGTH);
     }
 
+    /** Writes the two halves of a UTCTimestamp as a UTCDateOnly and a UTCTimeOnly. */
+    public void putDateAndTime(int dateTag, int timeTag, long timeNs) {
+        int dateOffset = beginField(dateTag);
+        timestampEncoder.encodeTimestamp(bytes, dateOffset, timeNs);
+        endField(dateOffset + TimestampEncoder.DATE_LENGTH);
+        int timeOffset = beginField(timeTag);
+        int timeLength = TimestampEncoder.ENCODED_LENGTH - TimestampEncoder.DATE_LENGTH - 1;
+        timestampEncoder.encodeTimestamp(bytes, timeOffset, timeNs);
+        System.arraycopy(bytes, timeOffset + TimestampEncoder.DATE_LENGTH + 1, bytes, timeOffset, timeLength);
+        endField(timeOffset + timeLength);
+    }
+
     /** Writes {@code text} as ISO-8859-1. A Text(58) above its limit is a bug, because a cut one may mislead. */
     public void putText(int tag, String text) {
         if (tag == Tags.TEXT && text.length() > MAX_TEXT_FIELD_LENGTH) {
@@ -127,18 +139,47 @@ public final class FixWriter {
 
     /** Adds BodyLength(9) and CheckSum(10), writes the message to its buffer, and returns its length. */
     public int finish() {
-        int bodyLength = position - BODY_OFFSET;
+        int messageOffset = encodeFirstFields(position - BODY_OFFSET);
+        int checksum = Bytes.computeChecksum(stagingBuffer, messageOffset, position);
+        Bytes.putWord(bytes, position - 1, Bytes.encodeTrailer(checksum));
+        int length = position + FixFramer.TRAILER_LENGTH - messageOffset;
+        targetBuffer.putBytes(targetOffset, bytes, messageOffset, length);
+        return length;
+    }
+
+    /** Like {@link #finish}, with the first {@code fieldsLength} bytes of {@code fields} at the end of the body. They have no limit. */
+    public int finishWithFields(DirectBuffer fields, int fieldsLength) {
+        int messageOffset = encodeFirstFields(position - BODY_OFFSET + fieldsLength);
+        int stagedLength = position - messageOffset;
+        int checksum = Bytes.computeChecksum(stagingBuffer, messageOffset, position)
+                + Bytes.computeChecksum(fields, 0, fieldsLength);
+        Bytes.putWord(bytes, position - 1, Bytes.encodeTrailer(checksum & 0xFF));
+        targetBuffer.putBytes(targetOffset, bytes, messageOffset, stagedLength);
+        targetBuffer.putBytes(targetOffset + stagedLength, fields, 0, fieldsLength);
+        targetBuffer.putBytes(targetOffset + stagedLength + fieldsLength, bytes, position, FixFramer.TRAILER_LENGTH);
+        return stagedLength + fieldsLength + FixFramer.TRAILER_LENGTH;
+    }
+
+    /** Starts fields that belong to no message yet, so that many messages can share them through {@link #finishWithFields}. */
+    public void beginFields() {
+        position = BODY_OFFSET;
+    }
+
+    /** Writes the fields since {@link #beginFields}, and returns their length. */
+    public int finishFields(MutableDirectBuffer buffer, int offset) {
+        buffer.putBytes(offset, bytes, BODY_OFFSET, position - BODY_OFFSET);
+        return position - BODY_OFFSET;
+    }
+
+    /** Stages BeginString(8) and BodyLength(9), and returns the index at which the message starts. */
+    private int encodeFirstFields(int bodyLength) {
         int digitCount = AsciiEncoding.digitCount(bodyLength);
         int lengthOffset = BODY_OFFSET - 1 - digitCount;
         int messageOffset = lengthOffset - headerPrefix.length;
         System.arraycopy(headerPrefix, 0, bytes, messageOffset, headerPrefix.length);
         stagingBuffer.putNaturalIntAscii(lengthOffset, bodyLength);
         bytes[BODY_OFFSET - 1] = Bytes.SOH;
-        int checksum = Bytes.computeChecksum(stagingBuffer, messageOffset, position);
-        Bytes.putWord(bytes, position - 1, Bytes.encodeTrailer(checksum));
-        int length = position + FixFramer.TRAILER_LENGTH - messageOffset;
-        targetBuffer.putBytes(targetOffset, bytes, messageOffset, length);
-        return length;
+        return messageOffset;
     }
 
     /** Returns the index of the value, as each encode method returns the index after what it wrote. */

@@ -14,10 +14,15 @@ public final class MsgTypes {
     public static final int LOGON = 'A';
     public static final int EXECUTION_REPORT = '8';
     public static final int ORDER_CANCEL_REJECT = '9';
+    public static final int NEWS = 'B';
     public static final int NEW_ORDER_SINGLE = 'D';
     public static final int ORDER_CANCEL_REQUEST = 'F';
     public static final int ORDER_CANCEL_REPLACE_REQUEST = 'G';
     public static final int ORDER_STATUS_REQUEST = 'H';
+    public static final int MARKET_DATA_REQUEST = 'V';
+    public static final int MARKET_DATA_SNAPSHOT = 'W';
+    public static final int MARKET_DATA_INCREMENTAL_REFRESH = 'X';
+    public static final int MARKET_DATA_REQUEST_REJECT = 'Y';
     public static final int SECURITY_DEFINITION_REQUEST = 'c';
     public static final int SECURITY_DEFINITION = 'd';
     public static final int SECURITY_STATUS_REQUEST = 'e';

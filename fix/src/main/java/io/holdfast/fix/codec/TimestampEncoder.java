@@ -5,6 +5,7 @@ import java.time.LocalDate;
 /** Writes a UTCTimestamp in milliseconds, {@code yyyyMMdd-HH:mm:ss.SSS}, and caches the last second written. */
 final class TimestampEncoder {
     static final int ENCODED_LENGTH = 21;
+    static final int DATE_LENGTH = 8;
 
     private static final long TIME_SEPARATORS = (long) ':' << 16 | (long) ':' << 40;
 

@@ -4,6 +4,7 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.sbe.FixVersion;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,17 @@ public record LogonRequest(
                 message.getFlag(Tags.RESET_SEQ_NUM_FLAG),
                 Math.max(0, message.getLong(Tags.NEXT_EXPECTED_MSG_SEQ_NUM)),
                 null);
+    }
+
+    /** FIX 4.2 defines neither Username nor Password, so its engines may send the password as RawData instead. */
+    public static boolean hasCredentials(FixMessage logon, String username, Predicate<String> isPassword) {
+        boolean usesRawData = !logon.hasField(Tags.PASSWORD) && !logon.hasField(Tags.USERNAME);
+        return (usesRawData || username.equals(logon.getString(Tags.USERNAME)))
+                && isPassword.test(logon.getString(usesRawData ? Tags.RAW_DATA : Tags.PASSWORD));
+    }
+
+    public LogonRequest withProblem(String newProblem) {
+        return new LogonRequest(seqNum, sendingTimeNs, heartbeatSeconds, false, 0, newProblem);
     }
 
     /** Returns why the reply must be a Logout, given the session's numbers, or null. */

@@ -2,7 +2,7 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.fix.codec.FixMessage;
-import io.holdfast.fix.codec.Tags;
+import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.admission.VenueLimits;
@@ -67,14 +67,8 @@ public final class SessionEntry {
         return active;
     }
 
-    /** FIX 4.2 defines neither Username nor Password, so its engines may send the password as RawData instead. */
     public boolean hasCredentials(FixMessage logon) {
-        boolean usesRawData = !logon.hasField(Tags.PASSWORD) && !logon.hasField(Tags.USERNAME);
-        int passwordTag = usesRawData ? Tags.RAW_DATA : Tags.PASSWORD;
-        return (usesRawData || definition.username().equals(logon.getString(Tags.USERNAME)))
-                && definition
-                        .passwordHash()
-                        .verifyPassword(logon.getBuffer(), logon.getOffset(passwordTag), logon.getLength(passwordTag));
+        return LogonRequest.hasCredentials(logon, definition.username(), definition.passwordHash()::verifyPassword);
     }
 
     DeliveryGapTimer getGapTimer() {
