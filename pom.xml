@@ -18,6 +18,7 @@
     <module>consensus</module>
     <module>admin</module>
     <module>cancel</module>
+    <module>marketdata</module>
     <module>matcher</module>
     <module>gateway</module>
     <module>loadgen</module>
@@ -90,6 +91,11 @@
       <dependency>
         <groupId>io.holdfast</groupId>
         <artifactId>holdfast-loadgen</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.holdfast</groupId>
+        <artifactId>holdfast-marketdata</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -191,6 +197,11 @@
         <groupId>org.quickfixj</groupId>
         <artifactId>quickfixj-messages-all</artifactId>
         <version>2.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.paritytrading.nassau</groupId>
+        <artifactId>nassau-core</artifactId>
+        <version>1.0.0</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

@@ -34,7 +34,16 @@ class ArchitectureTest {
 
     /** The code that also runs in the simulator. */
     private static final String[] NODE_PACKAGES = Stream.of(
-                    "admin", "cancel", "consensus", "engine", "fix", "gateway", "matcher", "protocol", "platform.link")
+                    "admin",
+                    "cancel",
+                    "consensus",
+                    "engine",
+                    "fix",
+                    "gateway",
+                    "marketdata",
+                    "matcher",
+                    "protocol",
+                    "platform.link")
             .map(name -> ROOT_PACKAGE + name + "..")
             .toArray(String[]::new);
 
@@ -73,6 +82,7 @@ class ArchitectureTest {
                 "engine: platform protocol",
                 "fix: protocol",
                 "gateway: admin cancel config fix platform protocol",
+                "marketdata: config fix platform protocol",
                 "matcher: admin cancel config consensus engine platform protocol",
                 "loadgen: config fix platform protocol",
                 "control: admin config engine platform protocol",
@@ -97,7 +107,8 @@ class ArchitectureTest {
                 "engine.matching: controls: order table",
                 "engine.matching: stage: book order table",
                 "engine.matching: clordid: order stage table",
-                "engine.matching: bulk: book order table",
+                "engine.matching: feed: book order table",
+                "engine.matching: bulk: book feed order table",
                 "engine.matching: report: book controls order table",
                 "engine: store: memory pipeline",
                 "engine: archive: memory session store version",
@@ -112,6 +123,13 @@ class ArchitectureTest {
                 "gateway: admission: ''",
                 "gateway: session: admission broker buffer cancel cluster journal metrics order",
                 "gateway: logon: admission broker buffer cluster journal metrics session",
+                "marketdata: wire: sbe",
+                "marketdata: port: ''",
+                "marketdata: book: sbe wire",
+                "marketdata: builder: sbe wire",
+                "marketdata: binary: builder port wire",
+                "marketdata: fix: book port sbe wire",
+                "marketdata: client: sbe wire",
                 "matcher: channel: ''",
                 "matcher: replica: channel",
                 "matcher: log: channel repair replica",

@@ -1,0 +1,66 @@
+# Market data: numbers that every learner agrees on
+
+## The problem
+
+A subscriber must be able to resume at any learner, so a message's number and bytes must depend only on the log. Three things
+stand in the way:
+
+- A learner starts from a snapshot, which a voter may have written. Voters must not pay for a feed.
+- A bulk cancel takes effect at once, but its orders are swept and reported over seconds. The feed must remove them at once,
+  so at a snapshot in the middle of a sweep, the feed is ahead of the state.
+- Data of cluster version 4 has no count at all.
+
+## Numbering
+
+| option | cost on voters | result |
+| --- | --- | --- |
+| Number by log index and position in the entry | None | Not dense, and SoupBinTCP counts messages implicitly. |
+| A learner stores its own count beside each snapshot | None | Fails for a snapshot from a voter. |
+| Count every event, and add the unswept orders at a load | A counter update on every removal | Each closing path must know whether its order was visible. Takers, replaced orders and detached runs differ. |
+| **Count an order's last message when it is added** | A counter update for an add, a reduction and a fill | Chosen. |
+
+Every visible order ends with exactly one message: a removal, or the fill that empties it. So the replicated count is the number
+of messages plus the number of visible orders. No removal touches it, and a sweep's progress is irrelevant. A learner lists the
+orders that are not cancelled, and subtracts their number. The same identity is checked after every entry, between two pieces of
+code that share nothing; a mismatch stops the learner.
+
+A feed session starts at the end of the entry that activates cluster version 5 or records a data loss. Its first messages list
+the whole state, so that it starts at number 1, as SoupBinTCP requires. Voters need the number of visible orders for that. It is
+the resting order count unless a sweep is pending, and only then do they walk the books.
+
+## Bulk cancels
+
+Walking the session's list in the engine would cost all of a session's orders for each mass cancel of one symbol. The builder
+instead links orders by session, instrument, side and time in force. From cluster version 4 on, a barrier covers all present
+orders of such a scope, so the builder needs no barrier values.
+
+Consecutive bulk cancels are merged and sorted by OrderID. The order must be the same after a restore, and removing a close's
+orders session by session would show which of them have one owner. The sort runs on the feed's loop.
+
+## Snapshots
+
+| option | result |
+| --- | --- |
+| Encode all books between two batches | Stalls the live feed for the whole encoding. |
+| A second copy of the books on a thread that pauses | Doubles the memory and the work of every message. |
+| Encode an instrument just before its next change | One deep book stalls the feed. |
+| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 512 orders a step. |
+
+SoupBinTCP 3.0 has no unsequenced packet from the server. So a snapshot is a SoupBinTCP session of its own, named `SNAPSHOT`.
+
+## Staleness
+
+A stock client moves only when it is disconnected, but an election must disconnect nobody, and a learner cannot tell a slow
+election from a partition. So there are two steps: a notice after 750 ms, and a disconnect 5 s later.
+
+A login at a number that is no longer kept is rejected. SoupBinTCP would allow accepting it at a higher number, but a client
+that does not compare the two would then build wrong books.
+
+## FIX
+
+The FIX port consumes the order-by-order messages on a loop of its own, so its writes delay no binary subscriber. Changes are
+encoded once for each instrument and depth, and copied into each subscriber's message. One symbol's changes are never split,
+because a state between two parts would be none that the book had.
+
+A ResendRequest is gap-filled and ends the subscriptions with a reject. Continuing them would leave the subscriber with wrong
+levels.

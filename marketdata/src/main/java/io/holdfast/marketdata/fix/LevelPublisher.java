@@ -1,0 +1,226 @@
+package io.holdfast.marketdata.fix;
+
+import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.marketdata.book.LevelBook;
+import io.holdfast.marketdata.book.LevelBooks;
+import io.holdfast.marketdata.sbe.Side;
+import io.holdfast.marketdata.sbe.TradingPhase;
+import io.holdfast.marketdata.wire.FeedMessages;
+import io.holdfast.platform.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Keeps the books, and sends their changes to the subscriptions. Levels are conflated, and are published only between two
+ * batches, when the books equal the venue's.
+ */
+final class LevelPublisher {
+    // The pause between two refreshes grows with the subscriptions that the last one served, which bounds the rate of
+    // writes.
+    private static final long MIN_REFRESH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long REFRESH_INTERVAL_PER_SUBSCRIPTION_NS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    /** A refresh takes no further symbol beyond this length. */
+    private static final int MAX_REFRESH_BYTES = 4096;
+
+    /** One instrument's trades are sent at this length, without waiting for the end of their batch. */
+    private static final int MAX_PENDING_TRADE_BYTES = 64 * 1024;
+
+    private final Clock clock;
+    private final FixWriter writer;
+    private final LevelBooks books = new LevelBooks(new BookChanges());
+    private final Int2ObjectHashMap<InstrumentChannel> channelsByInstrumentId = new Int2ObjectHashMap<>();
+    private final List<InstrumentChannel> changedChannels = new ArrayList<>();
+    private final List<Subscription> changedSubscriptions = new ArrayList<>();
+    private final EntryBuffer entries;
+    private boolean isBetweenBatches;
+    private long nextRefreshNs = Long.MIN_VALUE;
+
+    LevelPublisher(Clock clock, FixWriter writer) {
+        this.clock = clock;
+        this.writer = writer;
+        entries = new EntryBuffer(writer);
+    }
+
+    boolean hasSymbol(String symbol) {
+        return books.findBook(symbol) != null;
+    }
+
+    boolean isBetweenBatches() {
+        return isBetweenBatches;
+    }
+
+    /** Tells whether the books differ from what the subscriptions have been sent. */
+    boolean hasChanges() {
+        return !changedChannels.isEmpty();
+    }
+
+    long getNextRefreshNs() {
+        return nextRefreshNs;
+    }
+
+    void applyMessage(DirectBuffer buffer, int offset) {
+        books.applyMessage(buffer, offset);
+        isBetweenBatches = FeedMessages.isEndOfBatch(buffer, offset);
+    }
+
+    /** Every subscription must have been removed. */
+    void discardBooks() {
+        books.clearBooks();
+        changedChannels.clear();
+        isBetweenBatches = false;
+    }
+
+    /** Requires {@link #isBetweenBatches}. */
+    void sendRefreshes() {
+        for (int index = 0; index < changedChannels.size(); index++) {
+            List<DepthView> views = changedChannels.get(index).views;
+            for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+                encodeView(views.get(viewIndex));
+            }
+        }
+        for (int index = 0; index < changedSubscriptions.size(); index++) {
+            sendChangedViews(changedSubscriptions.get(index));
+        }
+        for (int index = 0; index < changedChannels.size(); index++) {
+            InstrumentChannel channel = changedChannels.get(index);
+            channel.isChanged = false;
+            channel.trades.clearEntries();
+            channel.views.forEach(DepthView::clearChanges);
+        }
+        nextRefreshNs = clock.getNanoTime()
+                + MIN_REFRESH_INTERVAL_NS
+                + changedSubscriptions.size() * REFRESH_INTERVAL_PER_SUBSCRIPTION_NS;
+        changedChannels.clear();
+        changedSubscriptions.clear();
+    }
+
+    /** Sends the snapshot of the next symbol, and returns its number of levels. Requires {@link #isBetweenBatches} without changes. */
+    int sendNextSnapshot(Subscription subscription) {
+        MarketDataRequest request = subscription.request;
+        LevelBook book =
+                Objects.requireNonNull(books.findBook(request.symbols().get(subscription.sentSnapshotCount++)));
+        addSnapshotLevels(book, Side.BUY, request.hasBids() ? request.depth() : 0);
+        addSnapshotLevels(book, Side.SELL, request.hasOffers() ? request.depth() : 0);
+        subscription.output.sendSnapshot(request.id(), book.getSymbol(), entries);
+        int levelCount = entries.getEntryCount();
+        entries.clearEntries();
+        if (book.getPhase() != TradingPhase.CONTINUOUS) {
+            subscription.output.sendPhase(book);
+        }
+        if (request.isSubscription()) {
+            DepthView view = channelsByInstrumentId
+                    .computeIfAbsent(book.getInstrumentId(), _ -> new InstrumentChannel(book, writer))
+                    .findOrCreateView(request.depth());
+            view.subscriptions.add(subscription);
+            subscription.views.add(view);
+        }
+        return levelCount;
+    }
+
+    void removeSubscription(Subscription subscription) {
+        for (DepthView view : subscription.views) {
+            view.subscriptions.remove(subscription);
+            if (view.subscriptions.isEmpty()) {
+                view.channel.removeView(view);
+            }
+            if (view.channel.views.isEmpty()) {
+                channelsByInstrumentId.remove(view.channel.book.getInstrumentId());
+            }
+        }
+    }
+
+    private void addSnapshotLevels(LevelBook book, Side side, int depth) {
+        book.getSide(side).forEachLevel(depth, (price, quantity) -> entries.addSnapshotLevel(side, price, quantity));
+    }
+
+    private void encodeView(DepthView view) {
+        view.encodeChanges();
+        for (int index = 0; index < view.subscriptions.size(); index++) {
+            Subscription subscription = view.subscriptions.get(index);
+            if (subscription.changedViews.isEmpty()) {
+                changedSubscriptions.add(subscription);
+            }
+            subscription.changedViews.add(view);
+        }
+    }
+
+    /** The changes of one symbol stay in one message, so each message leaves every book in a state that it had. */
+    private void sendChangedViews(Subscription subscription) {
+        List<DepthView> views = subscription.changedViews;
+        for (int index = 0; index < views.size(); index++) {
+            views.get(index).copyChanges(subscription.request, entries);
+            if (entries.getLength() >= MAX_REFRESH_BYTES
+                    || (index == views.size() - 1 && entries.getEntryCount() > 0)) {
+                subscription.output.sendRefresh(subscription.request.id(), entries);
+                entries.clearEntries();
+            }
+        }
+        views.clear();
+    }
+
+    private static void sendTrades(InstrumentChannel channel) {
+        if (channel.trades.getEntryCount() > 0) {
+            streamSubscriptions(channel)
+                    .filter(subscription -> subscription.request.hasTrades())
+                    .forEach(
+                            subscription -> subscription.output.sendRefresh(subscription.request.id(), channel.trades));
+            channel.trades.clearEntries();
+        }
+    }
+
+    private static Stream<Subscription> streamSubscriptions(InstrumentChannel channel) {
+        return channel.views.stream().flatMap(view -> view.subscriptions.stream());
+    }
+
+    private final class BookChanges implements LevelBooks.Listener {
+        @Override
+        public void onLevelChanged(LevelBook book, Side side, long price, long previousQuantity) {
+            InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
+            if (channel != null) {
+                channel.onLevelChanged(side, price, previousQuantity);
+                markChanged(channel);
+            }
+        }
+
+        @Override
+        public void onTrade(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {
+            InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
+            if (channel != null) {
+                channel.trades.addTrade(book.getSymbol(), tradeId, price, quantity, timestampNs);
+                markChanged(channel);
+                if (channel.trades.getLength() >= MAX_PENDING_TRADE_BYTES) {
+                    sendTrades(channel);
+                }
+            }
+        }
+
+        /** A phase is sent at once, and behind the trades of the previous one. */
+        @Override
+        public void onPhaseChanged(LevelBook book) {
+            if (isBetweenBatches && hasChanges()) {
+                sendRefreshes();
+            }
+            InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
+            if (channel != null) {
+                sendTrades(channel);
+                streamSubscriptions(channel)
+                        .map(subscription -> subscription.output)
+                        .distinct()
+                        .forEach(output -> output.sendPhase(book));
+            }
+        }
+
+        private void markChanged(InstrumentChannel channel) {
+            if (!channel.isChanged) {
+                channel.isChanged = true;
+                changedChannels.add(channel);
+            }
+        }
+    }
+}

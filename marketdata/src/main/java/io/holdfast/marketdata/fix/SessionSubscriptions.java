@@ -1,0 +1,117 @@
+package io.holdfast.marketdata.fix;
+
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.Messages;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the MarketDataRequests of one session. */
+final class SessionSubscriptions {
+    /** Bounds the symbols of a session's subscriptions and unanswered snapshot requests together. */
+    static final int MAX_SYMBOL_COUNT = 10_000;
+
+    private final LevelPublisher publisher;
+    private final FixOutput output;
+    private final Map<String, Subscription> subscriptionsById = new HashMap<>();
+    private final Deque<Subscription> snapshotQueue = new ArrayDeque<>();
+    private int symbolCount;
+
+    SessionSubscriptions(LevelPublisher publisher, FixOutput output) {
+        this.publisher = publisher;
+        this.output = output;
+    }
+
+    void handleRequest(FixMessage message) {
+        String requestId = message.getString(Tags.MD_REQ_ID);
+        RequestReject reject = message.getChar(Tags.SUBSCRIPTION_REQUEST_TYPE) == MarketStatus.UNSUBSCRIBE
+                ? tryUnsubscribe(requestId)
+                : trySubscribe(message);
+        if (reject != null) {
+            output.sendRequestReject(requestId, reject);
+        }
+    }
+
+    boolean needsSnapshot() {
+        return !snapshotQueue.isEmpty();
+    }
+
+    /** See {@link LevelPublisher#sendNextSnapshot}. */
+    int sendNextSnapshot() {
+        Subscription subscription = snapshotQueue.getFirst();
+        int levelCount = publisher.sendNextSnapshot(subscription);
+        if (subscription.sentSnapshotCount == subscription.request.symbols().size()) {
+            if (subscription.request.isSubscription()) {
+                snapshotQueue.removeFirst();
+            } else {
+                removeSubscription(subscription);
+            }
+        }
+        return levelCount;
+    }
+
+    /** Ends every subscription with a MarketDataRequestReject. */
+    void endSubscriptions(String text) {
+        subscriptionsById
+                .keySet()
+                .forEach(requestId ->
+                        output.sendRequestReject(requestId, new RequestReject(RequestReject.NO_REASON, text)));
+        removeAllSubscriptions();
+    }
+
+    void removeAllSubscriptions() {
+        snapshotQueue.clear();
+        List.copyOf(subscriptionsById.values()).forEach(this::removeSubscription);
+    }
+
+    private @Nullable RequestReject trySubscribe(FixMessage message) {
+        RequestReject reject = MarketDataRequest.findReject(message);
+        if (reject != null) {
+            return reject;
+        }
+        MarketDataRequest request = MarketDataRequest.decodeRequest(message);
+        if (subscriptionsById.containsKey(request.id())) {
+            return new RequestReject(RequestReject.DUPLICATE_ID, "MDReqID(262) is in use");
+        }
+        if (symbolCount + request.symbols().size() > MAX_SYMBOL_COUNT) {
+            return new RequestReject(
+                    RequestReject.INSUFFICIENT_BANDWIDTH,
+                    "A session's requests may name " + MAX_SYMBOL_COUNT + " symbols in all");
+        }
+        for (String symbol : request.symbols()) {
+            if (!publisher.hasSymbol(symbol)) {
+                return new RequestReject(
+                        RequestReject.UNKNOWN_SYMBOL,
+                        symbol.length() > Messages.MAX_SYMBOL_LENGTH
+                                ? "Symbol(55) is too long"
+                                : "Unknown symbol " + symbol);
+            }
+        }
+        Subscription subscription = new Subscription(request, output);
+        subscriptionsById.put(request.id(), subscription);
+        snapshotQueue.addLast(subscription);
+        symbolCount += request.symbols().size();
+        return null;
+    }
+
+    private @Nullable RequestReject tryUnsubscribe(String requestId) {
+        Subscription subscription = subscriptionsById.get(requestId);
+        if (subscription == null) {
+            return new RequestReject(RequestReject.NO_REASON, "No subscription has this MDReqID(262)");
+        }
+        removeSubscription(subscription);
+        return null;
+    }
+
+    private void removeSubscription(Subscription subscription) {
+        subscriptionsById.remove(subscription.request.id());
+        snapshotQueue.remove(subscription);
+        symbolCount -= subscription.request.symbols().size();
+        publisher.removeSubscription(subscription);
+    }
+}

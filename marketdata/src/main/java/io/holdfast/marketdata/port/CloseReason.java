@@ -1,0 +1,17 @@
+package io.holdfast.marketdata.port;
+
+/** Why a subscriber's connection was closed. */
+public enum CloseReason {
+    CLOSED_BY_SUBSCRIBER,
+    SNAPSHOT_SENT,
+    PROTOCOL_ERROR,
+    HEARTBEAT_TIMEOUT,
+    LOGIN_TIMEOUT,
+    BAD_CREDENTIALS,
+    ALREADY_LOGGED_ON,
+    REVOKED,
+    TOO_MANY_CONNECTIONS,
+    POSITION_UNAVAILABLE,
+    FEED_UNAVAILABLE,
+    SLOW_READER
+}

@@ -1,0 +1,141 @@
+package io.holdfast.marketdata.port;
+
+import io.holdfast.config.Metrics;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Connection;
+import io.holdfast.platform.ConnectionHandler;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.ListeningSocket;
+import io.holdfast.platform.Network;
+import io.holdfast.platform.RefusalLog;
+import io.holdfast.platform.tls.TlsNetwork;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A listening socket and its connections, each with the handler of its protocol. */
+public final class SubscriberPort<H extends SubscriberSocket.InputHandler> {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscriberPort.class);
+    private static final long BIND_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final String name;
+    private final Clock clock;
+    private final Network network;
+    private final PortSettings settings;
+    private final int inputCapacity;
+    private final Function<SubscriberSocket, H> handlerFactory;
+    private final RefusalLog refusalLog;
+    private final Metrics.Gauge connectionGauge;
+    private final Map<CloseReason, Metrics.Counter> closeCounters = new EnumMap<>(CloseReason.class);
+
+    // Both are in the order of acceptance.
+    private final List<SubscriberSocket> sockets = new ArrayList<>();
+    private final List<H> handlers = new ArrayList<>();
+
+    private @Nullable ListeningSocket listeningSocket;
+    private long nextBindNs = Long.MIN_VALUE;
+
+    /** Binds the port. {@code name} labels its metrics, and {@code inputCapacity} bounds one inbound message. */
+    public SubscriberPort(
+            String name,
+            Environment environment,
+            PortSettings settings,
+            int inputCapacity,
+            Function<SubscriberSocket, H> handlerFactory,
+            Metrics metrics) {
+        this.name = name;
+        this.settings = settings;
+        this.inputCapacity = inputCapacity;
+        this.handlerFactory = handlerFactory;
+        clock = environment.getClock();
+        network = settings.sslContext() == null
+                ? environment.getNetwork()
+                : new TlsNetwork(environment, settings.sslContext(), /* requiresClientCertificate= */ false);
+        refusalLog = new RefusalLog(clock);
+        connectionGauge = metrics.addGauge("feed_" + name + "_connections", "Connections to the " + name + " port.");
+        for (CloseReason reason : CloseReason.values()) {
+            closeCounters.put(
+                    reason,
+                    metrics.addCounter(
+                            "feed_" + name + "_disconnects",
+                            "Closed connections of the " + name + " port.",
+                            "reason",
+                            reason.name().toLowerCase(Locale.ROOT)));
+        }
+        if (settings.address().getPort() == 0) {
+            nextBindNs = Long.MAX_VALUE;
+        } else {
+            listeningSocket = network.listen(settings.address(), this::acceptConnection);
+        }
+    }
+
+    /** Includes the connections that were closed since the last {@link #checkConnections}. */
+    public List<H> getHandlers() {
+        return handlers;
+    }
+
+    /** Closes or opens the listening socket. The caller repeats the call, which retries a failed bind. */
+    public void setListening(boolean isListening, long nowNs) {
+        if (!isListening && listeningSocket != null) {
+            listeningSocket.close();
+            listeningSocket = null;
+        } else if (isListening && listeningSocket == null && nowNs >= nextBindNs) {
+            try {
+                listeningSocket = network.listen(settings.address(), this::acceptConnection);
+            } catch (UncheckedIOException e) {
+                LOG.warn("cannot open the {} port {} again: {}", name, settings.address(), e.getMessage());
+                nextBindNs = nowNs + BIND_RETRY_INTERVAL_NS;
+            }
+        }
+    }
+
+    /** Runs the sockets' timeouts, and drops those that are closed. */
+    public void checkConnections(long nowNs) {
+        for (int index = sockets.size() - 1; index >= 0; index--) {
+            SubscriberSocket socket = sockets.get(index);
+            socket.checkTimeouts(nowNs);
+            CloseReason reason = socket.findCloseReason();
+            if (reason != null) {
+                removeConnection(index, reason);
+            }
+        }
+        connectionGauge.setValue(sockets.size());
+    }
+
+    /** Above the limit, the oldest connection without a login is closed, so that idle connections keep no subscriber out. */
+    private ConnectionHandler acceptConnection(Connection connection) {
+        SubscriberSocket socket = new SubscriberSocket(connection, clock, inputCapacity);
+        H handler = handlerFactory.apply(socket);
+        socket.setInputHandler(handler);
+        sockets.add(socket);
+        handlers.add(handler);
+        for (int index = 0; sockets.size() > settings.maxConnectionCount(); index++) {
+            SubscriberSocket candidate = sockets.get(index);
+            if (!candidate.isLoggedIn() || candidate.findCloseReason() != null) {
+                candidate.closeNow(CloseReason.TOO_MANY_CONNECTIONS);
+                removeConnection(index, Objects.requireNonNull(candidate.findCloseReason()));
+            }
+        }
+        return socket;
+    }
+
+    private void removeConnection(int index, CloseReason reason) {
+        SubscriberSocket socket = sockets.remove(index);
+        handlers.remove(index);
+        Objects.requireNonNull(closeCounters.get(reason)).increment();
+        if (socket.isLoggedIn()) {
+            LOG.info("closed the {} feed of {}: {}", name, socket.describePeer(), reason);
+        } else if (reason != CloseReason.CLOSED_BY_SUBSCRIBER) {
+            refusalLog.logRefusal(socket.describePeer(), reason + " at the " + name + " port");
+        }
+    }
+}

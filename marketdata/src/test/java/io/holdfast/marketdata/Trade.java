@@ -1,0 +1,3 @@
+package io.holdfast.marketdata;
+
+record Trade(long tradeId, long price, long quantity) {}
