@@ -4,11 +4,14 @@ import com.sun.management.OperatingSystemMXBean;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
+import io.holdfast.loadgen.check.HistoryChecker;
+import io.holdfast.loadgen.feed.SubscriberFleet;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.RecordingFile;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
+import io.holdfast.platform.Agent;
 import io.holdfast.platform.EventLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -18,8 +21,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One load run against a live venue. One thread controls it; {@link #markFault} may be called from any thread. */
@@ -34,6 +42,8 @@ public final class LoadRun implements AutoCloseable {
 
     private static final int CORES_PER_THREAD = 3;
     private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
+    private static final String SUBSCRIBER_THREAD_PREFIX = "subscribers-";
+    private static final Duration SUBSCRIBER_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     /** Spinning for the selector's whole granularity makes the sends punctual. It needs a core per thread. */
@@ -41,6 +51,7 @@ public final class LoadRun implements AutoCloseable {
 
     private final LoadOptions options;
     private final BrokerFleet fleet;
+    private final @Nullable SubscriberFleet subscribers;
     private final Arena arena = Arena.ofShared();
     private final List<EventLoop> loops = new ArrayList<>();
     private final List<CompletableFuture<Void>> loopExits = new ArrayList<>();
@@ -49,6 +60,9 @@ public final class LoadRun implements AutoCloseable {
     private LoadRun(LoadOptions options, BrokerFleet fleet) {
         this.options = options;
         this.fleet = fleet;
+        subscribers = options.feeds() == null
+                ? null
+                : new SubscriberFleet(options.feeds(), options.venue(), options.tlsContext(), fleet::getPhase);
     }
 
     /** Starts the brokers and returns at once. Throws IllegalArgumentException if the record would not fit in memory. */
@@ -58,9 +72,12 @@ public final class LoadRun implements AutoCloseable {
         checkMemory(fleet.estimateRecordBytes());
         LoadRun run = new LoadRun(options, fleet);
         boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING);
-        for (int index = 0; index < threadCount; index++) {
-            run.startThread(index, hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING);
-        }
+        run.startSubscribers();
+        IntStream.range(0, threadCount)
+                .forEach(index -> run.startThread(
+                        THREAD_NAME_PREFIX + index,
+                        hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING,
+                        loop -> fleet.createOffHeapGroup(index, loop, run.arena)));
         return run;
     }
 
@@ -127,8 +144,20 @@ public final class LoadRun implements AutoCloseable {
     /** Waits for the end of the run, which every phase's timeout bounds, and checks its record. */
     public LoadResult finish() throws InterruptedException {
         waitUntilPhase(Phase.DONE, Duration.ofNanos(Long.MAX_VALUE));
+        if (subscribers != null) {
+            waitForSubscribers(subscribers::isSettled);
+        }
         stopThreads();
-        return LoadResult.analyzeRecordings(List.of(fleet.getRecording()), options.check());
+        List<Recording> recordings = List.of(fleet.getRecording());
+        return LoadResult.analyzeRecordings(
+                recordings,
+                HistoryChecker.checkRecordings(
+                        recordings, options.check(), subscribers == null ? null : subscribers.getRecording()));
+    }
+
+    /** Requires a run with {@link LoadOptions#feeds}. */
+    public SubscriberFleet getSubscribers() {
+        return Objects.requireNonNull(subscribers);
     }
 
     /** Returns the record of a finished run, which is valid until {@link #close}. */
@@ -171,21 +200,42 @@ public final class LoadRun implements AutoCloseable {
         }
     }
 
-    private void startThread(int index, EventLoop.Options loopOptions) {
+    private void startSubscribers() {
+        SubscriberFleet subscriberFleet = subscribers;
+        if (subscriberFleet != null) {
+            IntStream.range(0, subscriberFleet.getGroupCount())
+                    .forEach(index -> startThread(
+                            SUBSCRIBER_THREAD_PREFIX + index,
+                            EventLoop.Options.BLOCKING,
+                            loop -> subscriberFleet.createGroup(index, loop)));
+            waitForSubscribers(subscriberFleet::isSubscribed);
+        }
+    }
+
+    /** The run continues after the timeout, and the checker reports a subscriber that is still not served at its end. */
+    private void waitForSubscribers(BooleanSupplier condition) {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()
+                && System.nanoTime() - startNs < SUBSCRIBER_TIMEOUT.toNanos()
+                && failure.get() == null) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private void startThread(String name, EventLoop.Options loopOptions, Function<EventLoop, Agent> agentFactory) {
         EventLoop loop = new EventLoop(loopOptions);
         Runnable task = () -> {
             try (loop) {
-                loop.run(fleet.createOffHeapGroup(index, loop, arena));
+                loop.run(agentFactory.apply(loop));
             }
         };
         loops.add(loop);
-        loopExits.add(CompletableFuture.runAsync(
-                        task,
-                        Thread.ofPlatform().name(THREAD_NAME_PREFIX + index).daemon()::start)
-                .exceptionally(cause -> {
-                    failure.compareAndSet(null, cause);
-                    return null;
-                }));
+        loopExits.add(
+                CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start)
+                        .exceptionally(cause -> {
+                            failure.compareAndSet(null, cause);
+                            return null;
+                        }));
     }
 
     /** The wait ignores interrupts, because the record must not be freed under a running thread. */

@@ -42,7 +42,12 @@ class SeededBugTest {
                 "WRONG_SESSION_STATUS",
                 "PRICE_BAND_EXCEEDED",
                 "FIRM_LIMIT_EXCEEDED",
-                "KILL_SWITCH_IGNORED"
+                "KILL_SWITCH_IGNORED",
+                "FEED_INCONSISTENT",
+                "FEEDS_DIFFER",
+                "FEED_BOOK_MISMATCH",
+                "FEED_TRADE_MISMATCH",
+                "FEED_TIMED_OUT"
             })
     void checkerReportsSeededBug(ViolationKind kind) {
         SimulatedRun run = startRun(kind == ViolationKind.MISSING_CANCEL ? 0.02 : 0);
@@ -106,6 +111,8 @@ class SeededBugTest {
 
     private static Bug createBug(ViolationKind kind, SimulatedRun run) {
         return switch (kind) {
+            case FEED_INCONSISTENT, FEEDS_DIFFER, FEED_BOOK_MISMATCH, FEED_TRADE_MISMATCH, FEED_TIMED_OUT ->
+                throw new IllegalArgumentException("the mock venue has no market data: " + kind);
             case ORDER_LOST -> changeField(STATUS, 39, "8");
             case DUPLICATE_OUTCOME -> prependReport(ACKNOWLEDGEMENT, ack -> ack);
             case WRONG_DUPLICATE_HANDLING -> changeField(report -> report.has(103, "6"), 103, "99");

@@ -1,9 +1,11 @@
 package io.holdfast.loadgen.broker;
 
+import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reduces text to numbers that fit into an event. */
-final class Identifiers {
+public final class Identifiers {
     private static final int MAX_DIGIT_COUNT = 18;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -26,6 +28,12 @@ final class Identifiers {
             value = value * 10 + digit;
         }
         return value;
+    }
+
+    /** Returns what an event records for OrderID(37). */
+    public static int hashOrderId(long orderId) {
+        byte[] digits = Long.toString(orderId).getBytes(StandardCharsets.US_ASCII);
+        return (int) hashBytes(new UnsafeBuffer(digits), 0, digits.length);
     }
 
     static long hashBytes(DirectBuffer buffer, int offset, int length) {

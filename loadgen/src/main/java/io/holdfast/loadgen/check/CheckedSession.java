@@ -7,7 +7,9 @@ import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.protocol.TradingCalendar;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -21,6 +23,7 @@ final class CheckedSession {
     private final int[] messages;
     private final long epochOffsetNs;
     private final BitSet selfTradeCancels = new BitSet();
+    private final List<OrderState> openOrders = new ArrayList<>();
 
     CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
         this.history = history;
@@ -50,6 +53,11 @@ final class CheckedSession {
     /** Returns the event indexes of the cancels that only self-trade prevention can explain. */
     BitSet getSelfTradeCancels() {
         return selfTradeCancels;
+    }
+
+    /** Returns the orders of this run that are open at its end. */
+    List<OrderState> getOpenOrders() {
+        return openOrders;
     }
 
     Event getEvent(int index, Event flyweight) {
@@ -116,7 +124,7 @@ final class CheckedSession {
             }
         }
         requestChecker.checkCompleteness();
-        orderChecker.checkOpenOrders();
+        orderChecker.checkOpenOrders(openOrders::add);
     }
 
     private static boolean isForeign(Event report) {

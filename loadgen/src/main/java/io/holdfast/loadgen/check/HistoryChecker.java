@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.feed.FeedRecording;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the recordings of one run against the venue's promises. The result does not depend on thread scheduling. */
 public final class HistoryChecker {
@@ -37,10 +39,16 @@ public final class HistoryChecker {
 
     /** Checks the shards of one run. Throws {@link IllegalArgumentException} if two of them share a session. */
     public static CheckResult checkRecordings(List<Recording> recordings, CheckOptions options) {
-        return new HistoryChecker(recordings, options).checkAll();
+        return checkRecordings(recordings, options, null);
     }
 
-    private CheckResult checkAll() {
+    /** Also compares the brokers' reports with what the subscribers of market data saw, if the run had any. */
+    public static CheckResult checkRecordings(
+            List<Recording> recordings, CheckOptions options, @Nullable FeedRecording feeds) {
+        return new HistoryChecker(recordings, options).checkAll(feeds);
+    }
+
+    private CheckResult checkAll(@Nullable FeedRecording feeds) {
         boolean allSessionsRecorded =
                 countDistinctSessions() >= recordings.getFirst().venueSessionCount();
         List<CheckedSession> sessions = new ArrayList<>();
@@ -66,6 +74,9 @@ public final class HistoryChecker {
                 .forEach(findings::addAll);
         mapAll(dropCopies, venueChecker::checkDropCopy).forEach(findings::addAll);
         checkControls(trading, allSessionsRecorded, findings);
+        if (feeds != null) {
+            findings.addAll(new FeedChecker(trading, feeds).checkFeeds());
+        }
         return findings.toResult(allSessionsRecorded);
     }
 

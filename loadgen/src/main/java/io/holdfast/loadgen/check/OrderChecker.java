@@ -4,6 +4,7 @@ import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,11 +67,12 @@ final class OrderChecker {
     }
 
     /** Checks the orders that are open once all reports are in. */
-    void checkOpenOrders() {
+    void checkOpenOrders(Consumer<OrderState> consumer) {
         chains.forEachOrder(order -> {
             if (order.isOpen()) {
                 findings.incrementCounter(Counter.OPEN_ORDERS);
                 cancelChecker.checkSurvivor(order);
+                consumer.accept(order);
                 if (order.isImmediate()) {
                     findings.addViolation(ViolationKind.TIME_IN_FORCE_IGNORED, () -> order + " and must not rest");
                 }

@@ -53,6 +53,16 @@ public enum ViolationKind {
     KILL_SWITCH_IGNORED("controls"),
     /** A report or its drop copy does not have the regulatory fields of its order. */
     WRONG_REGULATORY_FIELDS("controls"),
+    /** A market data message contradicts the earlier ones, crosses a book, or fills an order out of turn. */
+    FEED_INCONSISTENT("market data"),
+    /** Two subscribers got different messages under one number. */
+    FEEDS_DIFFER("market data"),
+    /** A feed's books are not those of the brokers' reports. */
+    FEED_BOOK_MISMATCH("market data"),
+    /** A feed's trades are not those of the brokers' reports. */
+    FEED_TRADE_MISMATCH("market data"),
+    /** A subscriber found no current learner at the end of the run. */
+    FEED_TIMED_OUT("market data"),
     UNEXPECTED_CANCEL("interface"),
     /** An order survived a mass cancel or a cancel-on-disconnect. */
     MISSING_CANCEL("interface"),

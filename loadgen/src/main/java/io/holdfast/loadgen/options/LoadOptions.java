@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesRegulatoryFields orders have those fields and include short sales, and half of the cancels and replaces name the OrderID alone
  * @param usesLongFields IDs have 40 characters, and regulatory fields include up to twelve parties
  * @param tlsContext null for plain TCP
+ * @param feeds null for a run without subscribers of market data
  */
 public record LoadOptions(
         VenueDescription venue,
@@ -33,7 +34,8 @@ public record LoadOptions(
         Misbehavior misbehavior,
         AuditSettings audit,
         CheckOptions check,
-        @Nullable SSLContext tlsContext) {
+        @Nullable SSLContext tlsContext,
+        @Nullable FeedOptions feeds) {
     public LoadOptions {
         Ranges.checkRange("rate", rate, 0, 100_000_000);
         Ranges.checkRange("duration in seconds", (double) duration.toSeconds(), 0, 86_400);
@@ -64,6 +66,7 @@ public record LoadOptions(
         private AuditSettings audit = AuditSettings.DEFAULT;
         private CheckOptions check = CheckOptions.DEFAULT;
         private @Nullable SSLContext tlsContext;
+        private @Nullable FeedOptions feeds;
 
         private Builder(VenueDescription venue) {
             this.venue = venue;
@@ -149,6 +152,11 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setFeeds(@Nullable FeedOptions feeds) {
+            this.feeds = feeds;
+            return this;
+        }
+
         public LoadOptions build() {
             return new LoadOptions(
                     venue,
@@ -165,7 +173,8 @@ public record LoadOptions(
                     misbehavior,
                     audit,
                     check.withRules(rules),
-                    tlsContext);
+                    tlsContext,
+                    feeds);
         }
     }
 }

@@ -31,7 +31,11 @@ public record LoadResult(
 
     /** Checks and measures the shards of one run. */
     public static LoadResult analyzeRecordings(List<Recording> recordings, CheckOptions options) {
-        CheckResult check = HistoryChecker.checkRecordings(recordings, options);
+        return analyzeRecordings(recordings, HistoryChecker.checkRecordings(recordings, options));
+    }
+
+    /** Measures the shards of one run, which {@code check} has checked. */
+    public static LoadResult analyzeRecordings(List<Recording> recordings, CheckResult check) {
         LatencyAnalyzer analyzer = new LatencyAnalyzer(recordings);
         return new LoadResult(
                 check,

@@ -46,6 +46,9 @@ public final class FeedClient implements Agent {
         /** {@code feed} has accepted a login at the client's position. */
         default void onFollowing(FeedEntry feed) {}
 
+        /** The learner is current, and has sent all that it has. */
+        default void onHeartbeat() {}
+
         default void onFailure(FeedEntry feed, Failure failure) {}
     }
 
@@ -200,9 +203,8 @@ public final class FeedClient implements Agent {
                     setPosition(Objects.requireNonNull(snapshotPosition));
                     closeConnection();
                 }
-                default -> {
-                    // A heartbeat only extends the deadline.
-                }
+                case SoupPackets.SERVER_HEARTBEAT -> listener.onHeartbeat();
+                default -> failAttempt(Failure.DISCONNECTED);
             }
         }
 

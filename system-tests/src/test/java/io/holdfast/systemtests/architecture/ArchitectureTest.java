@@ -84,7 +84,7 @@ class ArchitectureTest {
                 "gateway: admin cancel config fix platform protocol",
                 "marketdata: config fix platform protocol",
                 "matcher: admin cancel config consensus engine platform protocol",
-                "loadgen: config fix platform protocol",
+                "loadgen: config fix marketdata platform protocol",
                 "control: admin config engine platform protocol",
                 "node: admin config consensus control engine fix gateway loadgen matcher platform protocol",
                 "records: config consensus control engine fix platform protocol",
