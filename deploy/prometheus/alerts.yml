@@ -39,6 +39,10 @@ groups:
         expr: max(holdfast_restricted_sessions) > 0
         labels: {severity: critical}
         annotations: {summary: "New orders of {{ $value }} sessions are refused for a storage budget. holdfast status names the matcher and the resource."}
+      - alert: HoldfastSessionsSuspended
+        expr: max(holdfast_suspended_sessions) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} sessions have had their orders cancelled and are logged out for a storage budget. The leader's log names the firms."}
       - alert: HoldfastSlowResponses
         expr: histogram_quantile(0.99, sum by (le) (rate(holdfast_gateway_response_seconds_bucket[1m]))) > 0.01
         for: 2m

@@ -110,7 +110,7 @@
       <validValue name="MASS_STATUS_ABORTED" sinceVersion="2">34</validValue>
       <validValue name="ORDER_REPLACED_LATER" sinceVersion="3">35</validValue>
       <validValue name="BUSINESS_REJECTED" sinceVersion="3" description="A replace that its gateway has answered. It gets no report, and its ClOrdID leads to its order but stays free for reuse">36</validValue>
-      <validValue name="STORAGE_REJECTED" sinceVersion="4" description="Like BUSINESS_REJECTED, but the original gets an unstored answer, and its ClOrdID displaces the previous reusable one of its order">37</validValue>
+      <validValue name="STORAGE_REJECTED" sinceVersion="4" description="Sent only by release 0.3.0. Like BUSINESS_REJECTED, but the original gets an unstored answer, and its ClOrdID displaces the previous reusable one of its order">37</validValue>
       <validValue name="VENUE_CLOSED" sinceVersion="3">40</validValue>
       <validValue name="OUTSIDE_PRICE_BAND" sinceVersion="3">41</validValue>
       <validValue name="UNFILLED_IN_PRICE_BAND" sinceVersion="3">42</validValue>
@@ -118,6 +118,7 @@
       <validValue name="FIRM_NOTIONAL_LIMIT" sinceVersion="3">44</validValue>
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
       <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
+      <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -319,6 +320,11 @@
     <field name="sessionId" id="1" type="int32"/>
     <field name="emptyTimeNs" id="2" type="int64"
            description="The epoch time from which the session's token bucket has refilled from 0, by its gateway's clock"/>
+  </sbe:message>
+
+  <!-- Cancels the open orders of a firm that a gateway logs out, because its refusals would exceed a storage budget. -->
+  <sbe:message name="SuspendFirm" id="320" sinceVersion="5">
+    <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
   </sbe:message>
 
   <!-- Replaces an abandoned request under the same number. -->
@@ -763,7 +769,7 @@
   <sbe:message name="ReportDelivery" id="83">
     <field name="sessionId" id="1" type="int32"/>
     <field name="reportIndex" id="2" type="int64"
-           description="For an answer that is not stored, the negated index of the next report"/>
+           description="For an answer that a gateway of release 0.3.0 has asked not to store, the negated index of the next report"/>
     <data name="report" id="3" type="Payload"/>
   </sbe:message>
 
@@ -816,11 +822,12 @@
   <sbe:message name="BudgetState" id="88" sinceVersion="2">
     <field name="exhausted" id="1" type="Flag"/>
     <field name="critical" id="3" type="Flag" sinceVersion="4"
-           description="Refused cancels and replaces beyond a restricted firm's reserve are not stored"/>
+           description="Read only by release 0.3.0, whose gateways then leave refused cancels and replaces unstored"/>
     <field name="maxBacklogBytes" id="4" type="int64" sinceVersion="4"
-           description="The uncommitted records of one gateway for which the budgets have room, or 0 for no limit"/>
+           description="The uncommitted records of the receiving gateway for which the budgets have room, or 0 for no limit"/>
     <data name="restrictedSessions" id="2" type="Payload"
            description="Bit n%8 of byte n/8 stands for session n"/>
+    <data name="suspendedSessions" id="5" type="Payload" sinceVersion="5"/>
   </sbe:message>
 
   <!-- Sent by the leader at least every 25 ms for each firm that is busy at several gateways. -->

@@ -5,8 +5,11 @@ public final class FairShare {
     /** From here on every firm is restricted. */
     public static final double EXHAUSTED_FRACTION = 0.95;
 
-    /** From here on the refused cancels and replaces of a restricted firm are stored only within its reserve. */
-    public static final double CRITICAL_FRACTION = 0.85;
+    /** A firm is suspended once its refusals have taken this many times the room that is left. */
+    public static final int REFUSALS_TO_FREE_RATIO = 2;
+
+    /** A firm with fewer refusals is never suspended. */
+    public static final int MIN_REFUSAL_COUNT = 100;
 
     /** From here on every firm above its equal share is restricted. */
     private static final double FULL_FRACTION = 0.9;

@@ -21,9 +21,11 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRateStateDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.protocol.sbe.SuspendFirmDecoder;
 import org.agrona.DirectBuffer;
 
 /** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
@@ -138,8 +140,17 @@ final class BatchApplier {
                         timestampNs);
             case ResolveLogonDecoder.TEMPLATE_ID ->
                 state.logons.resolveLogon(clientId, resolution.wrapAndApplyHeader(buffer, offset, header));
-            case SequenceRecordDecoder.TEMPLATE_ID ->
-                state.numbering.applyRecord(clientId, record.wrapAndApplyHeader(buffer, offset, header));
+            case SequenceRecordDecoder.TEMPLATE_ID -> {
+                record.wrapAndApplyHeader(buffer, offset, header);
+                if (record.seqNum() != 0 && record.bodyLength() > 0 && isDefined(record.sessionId())) {
+                    listener.onGatewayResponse(record.sessionId(), record.bodyLength());
+                }
+                state.numbering.applyRecord(clientId, record);
+            }
+            case SuspendFirmDecoder.TEMPLATE_ID ->
+                suspendFirm(new SuspendFirmDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .sessionId());
             case JournalMarkDecoder.TEMPLATE_ID ->
                 applyMark(
                         clientId,
@@ -233,6 +244,18 @@ final class BatchApplier {
                                     timestampNs)
                             : matching.applyVersion2HeldRequest(
                                     request, maxOrderId, isOvertaken, mayBeAnswered, timestampNs));
+        }
+    }
+
+    private boolean isDefined(int sessionId) {
+        return sessionId >= 0 && sessionId < state.directory.getSessionCount();
+    }
+
+    private void suspendFirm(int sessionId) {
+        if (isDefined(sessionId)) {
+            int firmId = state.directory.getFirmId(sessionId);
+            state.matching.cancelFirmOrders(firmId, Reason.FIRM_SUSPENDED);
+            listener.onFirmSuspended(firmId);
         }
     }
 

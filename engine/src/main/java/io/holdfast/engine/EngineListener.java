@@ -16,8 +16,13 @@ public interface EngineListener extends SessionListener {
     /** The bytes are valid during the call. A drop copy is a further call with its own session and index. */
     default void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {}
 
-    /** An answer that only a gateway with a live subscription can get. The bytes are valid during the call. */
+    /** An answer that a gateway of release 0.3.0 has asked not to store, before cluster version 5. The bytes are valid during the call. */
     default void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {}
+
+    /** A gateway's record holds a BusinessReject or a PendingNotice of {@code length} bytes for the report store. */
+    default void onGatewayResponse(int sessionId, int length) {}
+
+    default void onFirmSuspended(int firmId) {}
 
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}

@@ -42,6 +42,7 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
+import io.holdfast.protocol.sbe.SuspendFirmDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.Objects;
@@ -76,6 +77,7 @@ public final class MessageValidator {
                 JournalMarkDecoder.class,
                 OrderRateStateDecoder.class,
                 InboundTimeDecoder.class,
+                SuspendFirmDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
                 HeldRequestDecoder.class);

@@ -65,6 +65,14 @@ public final class SessionQueries {
         return getState().directory.getFirmId(sessionId);
     }
 
+    public String getFirmName(int sessionId) {
+        return getState().directory.getFirmName(getFirmId(sessionId));
+    }
+
+    public long countReports(int sessionId) {
+        return getState().streams.countReports(sessionId);
+    }
+
     public int getFirmCount() {
         return getState().directory.getFirmCount();
     }

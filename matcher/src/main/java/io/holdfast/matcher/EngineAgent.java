@@ -160,12 +160,13 @@ final class EngineAgent implements Agent {
         budgetMonitor = new BudgetMonitor(
                 config,
                 index,
-                new BudgetMonitor.Limits(hostMemoryBytes, options.logSizes(), archive::getRequiredBytes),
+                new BudgetMonitor.Limits(
+                        hostMemoryBytes, options.logSizes(), archive::getRequiredBytes, archive::getOpenDayBytes),
                 environment,
                 engine,
                 replica,
                 proposer,
-                gatewayOutput::broadcastMessage,
+                gatewayOutput::sendToEachGateway,
                 metrics);
         status.addNoteSource(budgetMonitor::findNote);
         operators = new OperatorService(engine, replica, status, log, proposer, control, archive, environment);
@@ -342,6 +343,17 @@ final class EngineAgent implements Agent {
         public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
             appendedReportCount++;
             gatewayOutput.onReportAppended(sessionId, reportIndex, buffer, offset, length);
+            budgetMonitor.onReportAppended(sessionId, buffer, offset, length);
+        }
+
+        @Override
+        public void onGatewayResponse(int sessionId, int length) {
+            budgetMonitor.onGatewayResponse(sessionId, length);
+        }
+
+        @Override
+        public void onFirmSuspended(int firmId) {
+            budgetMonitor.onFirmSuspended(firmId);
         }
 
         @Override

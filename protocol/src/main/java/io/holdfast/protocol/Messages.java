@@ -87,7 +87,7 @@ public final class Messages {
         return report.execType() != EXEC_TYPE_ORDER_STATUS && !isQuery(report.requestType());
     }
 
-    /** Tells whether the matchers store the answer to a request with these fields only if it cancels an order. */
+    /** Tells whether cluster version 4 stores the answer to a request with these fields only if it cancels an order. */
     public static boolean hasUnstoredAnswer(RequestType type, Reason refusal) {
         return refusal == Reason.STORAGE_REJECTED
                 || (refusal == Reason.STORAGE_BUDGET

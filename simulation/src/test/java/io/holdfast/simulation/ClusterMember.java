@@ -158,6 +158,14 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
                 .sum();
     }
 
+    /** Returns what counts against a matcher's disk budget. */
+    final long getDiskUsageBytes() {
+        return findMetrics("budget_used_bytes").stream()
+                .filter(metric -> metric.getDescriptor().labels().containsValue("disk"))
+                .mapToLong(metric -> ((Metrics.Gauge) metric).getValue())
+                .sum();
+    }
+
     final long getCounter(String name) {
         return findMetrics(name).stream()
                 .mapToLong(metric -> ((Metrics.Counter) metric).getValue())

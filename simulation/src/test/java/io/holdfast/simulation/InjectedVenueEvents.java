@@ -16,7 +16,14 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayCancelOrders(String firm, Interval interval) {
         Interval killSwitch = simulation.declaredFaults.killSwitchesByFirm.get(firm);
-        return killSwitch != null && killSwitch.overlaps(interval);
+        return (killSwitch != null && killSwitch.overlaps(interval)) || maySuspendFirms(interval);
+    }
+
+    /** A suspension cancels orders, and ends connections with requests unread. It excuses no missing answer in a resend. */
+    boolean maySuspendFirms(Interval interval) {
+        long endNs = interval.endNs() - simulation.getBrokerOriginNs();
+        return simulation.report.findFirstCountNs(StorageSchedule.SUSPENSION_COUNT_NAME).stream()
+                .anyMatch(startNs -> interval.endNs() == Long.MAX_VALUE || startNs <= endNs);
     }
 
     @Override
@@ -41,6 +48,7 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayDelayResponses(SessionProfile session, Interval interval) {
         return simulation.mayReadSlowly(session)
+                || maySuspendFirms(interval)
                 || leasesBySession.get(session.name()).mayBeExhausted(interval);
     }
 }

@@ -9,6 +9,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
@@ -29,6 +30,10 @@ final class LimitedVenue {
 
     /** A budget of 0 is the machine's. */
     LimitedVenue(long memoryBudgetBytes, long diskBudgetBytes, SessionLimits limits) {
+        this(memoryBudgetBytes, diskBudgetBytes, limits, ClusterVersion.LATEST);
+    }
+
+    LimitedVenue(long memoryBudgetBytes, long diskBudgetBytes, SessionLimits limits, int clusterVersion) {
         MatcherSettings defaults = MatcherSettings.DEFAULT;
         StorageSettings storage =
                 new StorageSettings(defaults.storage().reportRetention(), true, memoryBudgetBytes, diskBudgetBytes);
@@ -53,6 +58,8 @@ final class LimitedVenue {
                 .withDefinitions(sessions, ClusterPlan.createInstruments(2)));
         simulator = new Simulator(1, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        cluster.members.forEach(member -> member.setMaxClusterVersion(clusterVersion));
+        cluster.expectVersion(clusterVersion);
         cluster.repairAll();
         cluster.waitUntilLive();
         cluster.compareReplicas();
@@ -153,6 +160,10 @@ final class LimitedVenue {
         SimulatedOperator.commitCommand(
                 simulator, cluster.findLeader().orElseThrow(), command, () -> isCommitted.set(true));
         cluster.waitUntil("the command is committed", isCommitted::get);
+    }
+
+    long getLeaderDiskUsageBytes() {
+        return cluster.findLeader().orElseThrow().getDiskUsageBytes();
     }
 
     long getLeaderGauge(String name) {

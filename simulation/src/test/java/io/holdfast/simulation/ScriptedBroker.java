@@ -68,6 +68,11 @@ final class ScriptedBroker implements ConnectionHandler {
         sendLogon(fields);
     }
 
+    /** The gateway may close this and later connections. */
+    void allowClose() {
+        allowsClose = true;
+    }
+
     SimulatedNode getNode() {
         return node;
     }

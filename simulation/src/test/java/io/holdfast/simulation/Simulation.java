@@ -66,6 +66,7 @@ final class Simulation {
         operations.prepareCluster();
         simulation.runWithFaults(() -> {
             controls.scheduleKillSwitch(simulation);
+            new StorageSchedule(simulation).scheduleShortage();
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());

@@ -16,7 +16,6 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,9 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One firm fills a disk budget, and another holds almost nothing. */
 class StorageLimitScenarioTest {
     private static final long DISK_BUDGET_BYTES = 200 << 20;
-    private static final int RESERVED_ANSWER_COUNT = 10_000;
+    private static final int REFUSAL_COUNT = 10_500;
     private static final int LIVE_ORDER_COUNT = 3000;
-    private static final int DISPLACED_CL_ORD_ID_COUNT = 250;
     private static final String LONG_PARTIES = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
 
     private final LimitedVenue venue = new LimitedVenue(0, DISK_BUDGET_BYTES, SessionLimits.NONE);
@@ -46,9 +44,9 @@ class StorageLimitScenarioTest {
         venue.exchangeMessages(heavy, 50_000, index -> addRoutingField(formatOrder("A" + index)));
         assertThat(isRestricted()).isFalse();
 
-        sendRequests(heavy, 3, index -> "AF|584=R" + index + "|585=7");
+        sendRequests(heavy, 5, index -> "AF|584=R" + index + "|585=7");
         List<String> lastReports = new ArrayList<>();
-        while (lastReports.size() < 3) {
+        while (lastReports.size() < 5) {
             venue.receiveMessages(heavy, 1).stream()
                     .filter(message -> message.contains("|912=Y|"))
                     .forEach(lastReports::add);
@@ -58,40 +56,8 @@ class StorageLimitScenarioTest {
         assertOtherFirmTrades();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void storesNoMoreOfAnOutageThanFits(boolean isRestrictedBefore) {
-        venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
-        if (isRestrictedBefore) {
-            floodUntilRestricted();
-        } else {
-            venue.exchangeMessages(heavy, 280_000, _ -> addRoutingField(formatStatus("UNKNOWN")));
-            assertThat(isRestricted()).isFalse();
-        }
-        venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
-        venue.simulator.runFor(11 * SECOND_NS);
-
-        for (int batch = 0; batch < 40; batch++) {
-            sendRequests(
-                    heavy,
-                    5000,
-                    index -> addRoutingField(
-                            index % 2 == 0 ? formatStatus("A0") : formatCancel(allocateId(), "UNKNOWN")));
-            venue.receiveMessages(heavy, 5000);
-        }
-        assertThat(venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatCancel("C" + index, "A" + index)))
-                .allMatch(response -> response.contains("|150=6|"));
-        venue.cluster.repairAll();
-        venue.cluster.waitUntilLive();
-
-        venue.cluster.waitUntil(
-                "the held cancels are applied",
-                () -> venue.cluster.matchers.getFirst().getGauge("resting_orders") == 0);
-        assertOtherFirmTrades();
-    }
-
     @Test
-    void answersEveryUnstoredStatusRequestBetweenCancels() {
+    void answersEveryStatusRequestBetweenCancels() {
         venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
         floodUntilRestricted();
 
@@ -109,7 +75,7 @@ class StorageLimitScenarioTest {
     }
 
     @Test
-    void losesNoUnstoredAnswerWithItsLeader() {
+    void losesNoAnswerWithItsLeader() {
         venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatOrder("A" + index));
         floodUntilRestricted();
         MatcherMember leader = venue.cluster.findLeader().orElseThrow();
@@ -134,7 +100,7 @@ class StorageLimitScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35", "false, true, true, 70"})
+    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35"})
     void hasRoomForTheCancelsOfARestrictedFirm(
             boolean hasOrderParties, boolean hasCancelParties, boolean isOutage, int maxStorePercent) {
         int orderCount = 0;
@@ -207,13 +173,13 @@ class StorageLimitScenarioTest {
 
         String resend = venue.exchangeMessage(heavy, "2|7=" + seqNum + "|16=" + seqNum);
 
-        KnownIssue.expectFailure("|123=Y|", () -> assertThat(resend).contains("|11=LAST|"));
+        assertThat(resend).contains("|11=LAST|");
     }
 
     @Test
     void recoversTheAnswerOfARestrictedFirmAfterADisconnect() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
         sendRequests(heavy, 2, List.of(formatCancel("C0", "UNKNOWN"), formatCancel("C1", "A0"))::get);
         assertThat(venue.receiveMessages(heavy, 2)).allMatch(response -> response.contains("|150=6|"));
@@ -229,34 +195,28 @@ class StorageLimitScenarioTest {
 
         List<String> outcomes = venue.receiveMessages(heavy, 1);
         assertThat(outcomes).anyMatch(outcome -> outcome.contains("|150=4|") && outcome.contains("|11=C1|"));
-        KnownIssue.expectFailure(
-                "the OrderCancelReject of C0",
-                () -> assertThat(outcomes)
-                        .as("the OrderCancelReject of C0")
-                        .anyMatch(outcome -> outcome.contains("|35=9|") && outcome.contains("|11=C0|")));
+        assertThat(outcomes).anyMatch(outcome -> outcome.contains("|35=9|") && outcome.contains("|11=C0|"));
     }
 
     @Test
     void resolvesTheClOrdIdOfEveryRefusedReplaceOfARestrictedFirm() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
-        assertThat(venue.exchangeMessages(
-                        heavy, DISPLACED_CL_ORD_ID_COUNT + 2, index -> formatReplace("R" + index, "A0")))
+        floodWithRefusals();
+        assertThat(venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatReplace("R" + index, "A0")))
                 .allMatch(response -> response.contains("|35=9|"));
-        assertThat(venue.exchangeMessages(
-                        heavy, DISPLACED_CL_ORD_ID_COUNT + 1, index -> formatStatus("R" + (index + 1))))
+        assertThat(venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatStatus("R" + index)))
                 .allMatch(response -> response.contains("|37=1|"));
 
         String outcome = venue.exchangeMessage(heavy, formatCancel("C0", "R0"));
 
-        KnownIssue.expectFailure("|102=1|", () -> assertThat(outcome).contains("|150=4|"));
+        assertThat(outcome).contains("|150=4|");
     }
 
     @ParameterizedTest
     @CsvSource({"R0, false", "R0, true", "C0, false", "C0, true"})
-    void cancelsAnOrderInAnOutageThroughAnEarlierUnstoredRefusal(String origClOrdId, boolean movesToBackup) {
+    void cancelsAnOrderInAnOutageThroughAnEarlierRefusal(String origClOrdId, boolean movesToBackup) {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         List<String> requests = List.of(
                 formatReplace("R0", "A0"), formatCancel("C0", "R0").replace("54=1", "54=2"), formatReplace("R1", "C0"));
         assertThat(venue.exchangeMessages(heavy, requests.size(), requests::get))
@@ -276,13 +236,11 @@ class StorageLimitScenarioTest {
     }
 
     @Test
-    void refusesNoRepeatOfAnExecutedRequestBeyondTheAllowance() {
+    void refusesNoRepeatOfAnExecutedRequestAfterAFlood() {
         List<String> requests = List.of(formatOrder("A0"), formatReplace("R0", "A0"), formatOrder("UNSEEN"));
         IntFunction<String> formatRepeat = index -> requests.get(index).replaceFirst("\\|", "|97=Y|");
         venue.exchangeMessages(heavy, 2, requests::get);
-        floodUntilRefusalsAreUnstored();
-        long reportCount = countStoredReports();
-        long clOrdIdCount = countClOrdIds();
+        floodWithRefusals();
 
         assertThat(venue.exchangeMessages(heavy, 3, formatRepeat))
                 .satisfiesExactly(
@@ -291,31 +249,33 @@ class StorageLimitScenarioTest {
                         answer -> assertThat(answer).contains("|150=8|", "|11=UNSEEN|", "storage limit"));
 
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
-        assertThat(venue.exchangeMessages(heavy, 3, formatRepeat))
-                .allMatch(response -> response.contains("may still take effect"));
+        assertThat(venue.exchangeMessages(heavy, 3, formatRepeat)).noneMatch(response -> response.contains("|35=j|"));
         venue.cluster.repairAll();
-        venue.cluster.waitUntilLive();
-        assertThat(countStoredReports()).isEqualTo(reportCount);
-        assertThat(countClOrdIds()).isEqualTo(clOrdIdCount);
+
+        assertThat(venue.receiveMessages(heavy, 3))
+                .satisfiesExactly(
+                        answer -> assertThat(answer).contains("|150=I|", "|151=20|"),
+                        answer -> assertThat(answer).contains("|150=I|", "|151=20|"),
+                        answer -> assertThat(answer).contains("|39=8|", "|11=UNSEEN|"));
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0"))).contains("|150=4|");
     }
 
     @Test
-    void executesAMassCancelOnceBeyondTheAllowance() {
+    void executesAMassCancelOnceAfterAFlood() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
 
         heavy.sendMessage("q", "11=Q|530=7");
 
         assertThat(venue.receiveMessages(heavy, 2).getFirst()).contains("|531=7|");
         assertThat(venue.exchangeMessage(heavy, "q|97=Y|11=Q|530=7")).contains("|531=0|", "ClOrdID");
-        assertThat(venue.exchangeMessage(heavy, "q|11=FUTILE|530=7")).contains("|531=0|", "No open order");
+        assertThat(venue.exchangeMessage(heavy, "q|11=FUTILE|530=7")).contains("|35=r|", "|531=7|");
     }
 
     @Test
-    void sendsTheOutcomesOfCancelsThatAnotherNodeCommitsBeyondTheAllowance() {
+    void sendsTheOutcomesOfCancelsThatAnotherNodeCommitsAfterAFlood() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         venue.cluster.matchers.forEach(matcher ->
                 venue.simulator.getNetwork().partition(matcher.node, venue.cluster.gateways.getFirst().node));
         sendRequests(heavy, 2, List.of(formatCancel("C0", "UNKNOWN"), "q|11=C1|530=7")::get);
@@ -336,7 +296,7 @@ class StorageLimitScenarioTest {
     @ValueSource(booleans = {false, true})
     void sendsTheOutcomeOfEachRefusedCancelOnceAfterAPartition(boolean reachesMatchers) {
         venue.exchangeMessage(heavy, formatOrder("A0"));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         SimulatedNode gateway = venue.cluster.gateways.getFirst().node;
         for (ClusterMember member : venue.cluster.members) {
             venue.simulator.getNetwork().blockDirection(member.node, gateway);
@@ -362,7 +322,7 @@ class StorageLimitScenarioTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"41=A0", "37=1"})
-    void acceptsAReplaceThatEndsItsOrderBeyondTheAllowance(String orderField) {
+    void acceptsAReplaceThatEndsItsOrderAfterAFlood(String orderField) {
         fillOrderPartlyAndFlood();
         String replace = formatReplace("END", "A0").replace("38=20", "38=4").replace("41=A0", orderField);
 
@@ -388,7 +348,7 @@ class StorageLimitScenarioTest {
     @Test
     void acceptsAnEndingReplaceThatNamesAnUnansweredRefusedCancel() {
         fillOrderPartly();
-        floodUntilRefusalsAreUnstored(_ -> formatReplace(allocateId(), "A0"));
+        floodWithRefusals(_ -> formatReplace(allocateId(), "A0"));
         List<String> requests = List.of(
                 formatCancel("C", "A0").replace("54=1", "54=2"),
                 formatReplace("END", "C").replace("38=20", "38=4"));
@@ -399,7 +359,7 @@ class StorageLimitScenarioTest {
     }
 
     @Test
-    void acceptsACancelThatNamesARefusedCancelBeyondTheAllowance() {
+    void acceptsACancelThatNamesARefusedCancelAfterAFlood() {
         fillOrderPartlyAndFlood();
         venue.exchangeMessage(heavy, formatCancel("C", "A0").replace("54=1", "54=2"));
 
@@ -423,9 +383,7 @@ class StorageLimitScenarioTest {
 
         String answer = exchangeReplaceAcrossFill();
 
-        KnownIssue.expectFailure("storage limit", () -> assertThat(answer).contains("|150=5|"));
-        assertThat(venue.exchangeMessage(heavy, formatReplace("AGAIN", "A0").replace("38=20", "38=7")))
-                .contains("|150=5|", "|39=2|");
+        assertThat(answer).contains("|150=5|", "|39=2|", "|38=7|");
     }
 
     /** Fills 3 more of A0, and returns the answer to a replace to that CumQty which the gateway reads before the fill's report. */
@@ -468,7 +426,7 @@ class StorageLimitScenarioTest {
     @Test
     void keepsTheFieldsOfACancelWhileTheDiskHasRoomForThoseOfAllCancels() {
         venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
 
         String cancel = addRoutingField(formatCancel("C1", "A1")) + "|453=1|448=TRADER|447=D|452=12";
 
@@ -478,7 +436,7 @@ class StorageLimitScenarioTest {
     @Test
     void keepsTheRoutingAndRegulatoryFieldsOfARestrictedFirmsCancel() {
         venue.exchangeMessages(heavy, 10_000, index -> formatOrder("A" + index));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         String parties = "|453=1|448=TRADER|447=D|452=12";
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0") + parties))
                 .contains("|150=4|", "|448=TRADER|");
@@ -558,10 +516,10 @@ class StorageLimitScenarioTest {
         venue.cluster.waitUntil("the compaction", () -> venue.getLeaderGauge("report_store_bytes") < storeBytes / 2);
     }
 
-    /** Whatever a restricted firm sends, its storage is bounded, and it can cancel each order by the ClOrdID that it sent last. */
+    /** Whatever a restricted firm sends, it can cancel each order by the ClOrdID that it sent last. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void boundsTheStorageOfRefusalsAndCancelsLiveOrdersInTime(int seed) {
+    void cancelsLiveOrdersInTimeBetweenRefusals(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         String[] lastIds = IntStream.range(0, LIVE_ORDER_COUNT)
                 .mapToObj(index -> "A" + index)
@@ -583,16 +541,8 @@ class StorageLimitScenarioTest {
                     default -> replaceOrder.apply(random.nextInt(LIVE_ORDER_COUNT));
                 });
 
-        long reportCount = -1;
-        for (int round = 0; reportCount < countStoredReports(); round++) {
-            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
-            reportCount = countStoredReports();
-            exchangeInTime(5000, drawRequest);
-        }
-        exchangeInTime(LIVE_ORDER_COUNT, replaceOrder);
-        long clOrdIdCount = countClOrdIds();
         exchangeInTime(10_000, drawRequest);
-        assertThat(countClOrdIds()).isEqualTo(clOrdIdCount);
+        exchangeInTime(LIVE_ORDER_COUNT, replaceOrder);
 
         assertThat(venue.exchangeMessage(heavy, formatCancel(allocateId(), "UNKNOWN")))
                 .contains("|35=9|", "|102=1|");
@@ -617,21 +567,15 @@ class StorageLimitScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void appliesValidCancelsAfterAnyNumberOfFutileOnes(boolean isOutage) {
+    void appliesValidCancelsAfterThousandsOfFutileOnes(boolean isOutage) {
         venue.exchangeMessages(heavy, 2, index -> formatOrder("A" + index));
         floodUntilRestricted();
-        long reportCount = -1;
-        for (int round = 0; reportCount < countStoredReports(); round++) {
-            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
-            reportCount = countStoredReports();
-            exchangeInTime(
-                    5000,
-                    index -> addRoutingField(
-                            index % 2 == 0
-                                    ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
-                                    : "q|11=" + allocateId() + "|530=1|55=SYM1"));
-        }
-        assertThat(venue.exchangeMessage(heavy, "q|11=BY-PRODUCT|530=3")).contains("|35=j|");
+        exchangeInTime(
+                10_000,
+                index -> index % 2 == 0
+                        ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
+                        : "q|11=" + allocateId() + "|530=1|55=SYM1");
+        assertThat(venue.exchangeMessage(heavy, "q|11=BY-PRODUCT|530=3")).contains("|35=r|", "|531=0|");
         List<String> requests =
                 List.of(formatCancel("C0", "UNKNOWN"), formatCancel("C1", "A0"), "q|11=C2|530=1|55=SYM0");
 
@@ -663,7 +607,6 @@ class StorageLimitScenarioTest {
         return responses;
     }
 
-    /** Also uses up the firm's reserve. */
     @Test
     void cancelsNoOrderThroughARefusedClOrdIdThatARestrictedFirmHasReused() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
@@ -672,7 +615,7 @@ class StorageLimitScenarioTest {
         assertThat(venue.exchangeMessage(heavy, formatReplace("K", "A0"))).contains("|380=4|");
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatOrder(index == BATCH_SIZE - 1 ? "K" : allocateId()));
 
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "K"))).contains("|35=9|", "|37=NONE|");
@@ -682,36 +625,34 @@ class StorageLimitScenarioTest {
         while (!isRestricted()) {
             venue.exchangeMessages(heavy, BATCH_SIZE, _ -> addRoutingField(formatStatus("UNKNOWN")));
         }
-        venue.exchangeMessages(heavy, RESERVED_ANSWER_COUNT + BATCH_SIZE, _ -> formatStatus("UNKNOWN"));
+        venue.exchangeMessages(heavy, REFUSAL_COUNT, _ -> formatStatus("UNKNOWN"));
     }
 
-    /** Reaches 85% of the budget and uses up the allowance with refused cancels and replaces of the live order A0. */
-    private void floodUntilRefusalsAreUnstored() {
-        floodUntilRefusalsAreUnstored(index -> index % 2 == 0
+    /** Reaches 85% of the budget with refused cancels and replaces of the live order A0. */
+    private void floodWithRefusals() {
+        floodWithRefusals(index -> index % 2 == 0
                 ? formatCancel(allocateId(), "A0").replace("54=1", "54=2")
                 : formatReplace(allocateId(), "A0"));
     }
 
-    private void floodUntilRefusalsAreUnstored(IntFunction<String> formatRequest) {
+    private void floodWithRefusals(IntFunction<String> formatRequest) {
         floodUntilRestricted();
-        long reportCount = -1;
-        for (int round = 0; reportCount < countStoredReports(); round++) {
-            assertThat(round).as("rounds in which refusals were stored").isLessThan(30);
-            reportCount = countStoredReports();
-            exchangeInTime(5000, index -> addRoutingField(formatRequest.apply(index)));
-        }
+        do {
+            exchangeInTime(BATCH_SIZE, index -> addRoutingField(formatRequest.apply(index)));
+            venue.simulator.runFor(50 * MILLISECOND_NS);
+        } while (venue.getLeaderDiskUsageBytes() < DISK_BUDGET_BYTES * 85 / 100);
     }
 
-    /** Reaches the critical level, and sends cancels whose own fields take 2% of the budget. The order A0 stays open. */
+    /** Reaches 85% of the budget, and sends cancels whose own fields take 2% of the budget. The order A0 stays open. */
     private void floodWithLongCancels() {
         venue.exchangeMessages(heavy, 15_000, index -> formatOrder("A" + index));
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
         venue.exchangeMessages(heavy, 3000, index -> formatCancel(allocateId(), "A" + (index + 1)) + LONG_PARTIES);
     }
 
     private void fillOrderPartlyAndFlood() {
         fillOrderPartly();
-        floodUntilRefusalsAreUnstored();
+        floodWithRefusals();
     }
 
     private void fillOrderPartly() {
@@ -727,16 +668,6 @@ class StorageLimitScenarioTest {
 
     private boolean isRestricted() {
         return venue.getLeaderGauge("restricted_sessions") > 0;
-    }
-
-    private long countStoredReports() {
-        venue.simulator.runFor(SECOND_NS);
-        return venue.cluster.findLeader().orElseThrow().getCounter("reports");
-    }
-
-    private long countClOrdIds() {
-        venue.simulator.runFor(SECOND_NS);
-        return venue.getLeaderGauge("cl_ord_ids");
     }
 
     private String allocateId() {

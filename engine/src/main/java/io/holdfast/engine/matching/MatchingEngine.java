@@ -340,9 +340,14 @@ public final class MatchingEngine {
     }
 
     public void cancelFirmOrders(int firmId) {
+        cancelFirmOrders(firmId, Reason.OPERATOR);
+    }
+
+    /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */
+    public void cancelFirmOrders(int firmId, Reason reason) {
         state.policies.forEachSession(firmId, sessionId -> {
             if (hasRestingOrders(sessionId)) {
-                state.barriers.addOperatorBarrier(sessionId);
+                state.barriers.addOperatorBarrier(sessionId, reason);
                 sweeps.scheduleSweep(sessionId);
             }
         });

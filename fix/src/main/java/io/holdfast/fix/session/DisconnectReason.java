@@ -9,6 +9,7 @@ public enum DisconnectReason {
     HEARTBEAT_TIMEOUT,
     SLOW_READER,
     FLOODING,
+    STORAGE_LIMIT,
     TAKEN_OVER,
     LEASE_EXHAUSTED,
     INVALID_LOGON,

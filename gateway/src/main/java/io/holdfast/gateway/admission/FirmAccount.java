@@ -1,5 +1,6 @@
 package io.holdfast.gateway.admission;
 
+import io.holdfast.config.FairShare;
 import io.holdfast.platform.TokenBucket;
 
 /**
@@ -7,12 +8,6 @@ import io.holdfast.platform.TokenBucket;
  * so the firm's sessions take turns. See journal/decisions/cost-model.md.
  */
 public final class FirmAccount {
-    /** How many answers that change no order a firm may have stored during one restriction. */
-    static final int RESERVED_ANSWER_COUNT = 10_000;
-
-    /** A firm has a reserve at each gateway, and together they must not take a critical budget to exhaustion. */
-    private static final int CRITICAL_ANSWER_WEIGHT = 10;
-
     // A firm may read ahead by the larger of these. The second covers a waiting session's poll interval.
     private static final long BURST_REPORT_COUNT = 256;
     private static final long BURST_NS = 4_000_000L;
@@ -36,10 +31,17 @@ public final class FirmAccount {
     /** A firm's resends and Logons may take a quarter of the gateway's time. */
     private static final int GATEWAY_TIME_WEIGHT = 4;
 
+    /** A smaller backlog is that of a cluster that commits. */
+    private static final long MIN_BACKLOG_BYTES = 64 * 1024;
+
     private final VenueLimits limits;
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
-    private int reserveUseCount;
+
+    // The firm's part of the gateway's uncommitted records.
+    private long backlogBytes;
+    private long backlogResponseCount;
+
     private int lastSweepFillNumber;
     /** The last sweep began during a slow period. */
     private boolean hasRepeatedSweep;
@@ -56,20 +58,21 @@ public final class FirmAccount {
         dropCopyCount += count;
     }
 
-    boolean hasReserve() {
-        return reserveUseCount < RESERVED_ANSWER_COUNT && limits.hasReserve();
-    }
-
-    boolean tryReserveAnswer() {
-        boolean hasReserve = reserveUseCount < RESERVED_ANSWER_COUNT && limits.tryReserveAnswer();
-        if (hasReserve) {
-            reserveUseCount += limits.isCritical() ? CRITICAL_ANSWER_WEIGHT : 1;
+    /** Counts a response of the gateway itself, whose records take {@code recordBytes}. */
+    void addBacklog(int recordBytes) {
+        if (limits.getBacklogBytes() < MIN_BACKLOG_BYTES) {
+            backlogBytes = 0;
+            backlogResponseCount = 0;
         }
-        return hasReserve;
+        backlogBytes += recordBytes;
+        backlogResponseCount++;
     }
 
-    void restoreReserve() {
-        reserveUseCount = 0;
+    /** Tells whether the firm's uncommitted responses would fill a storage budget if they went on. No leader can tell that. */
+    boolean exceedsBacklogShare() {
+        return backlogResponseCount >= FairShare.MIN_REFUSAL_COUNT
+                && Math.min(backlogBytes, limits.getBacklogBytes()) / FairShare.REFUSALS_TO_FREE_RATIO
+                        > limits.getFreeBacklogBytes();
     }
 
     /** A lower spread takes effect only after a quarter of the last one's validity, so that a short pause gains nothing. */

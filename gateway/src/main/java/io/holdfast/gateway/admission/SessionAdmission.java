@@ -5,7 +5,6 @@ import io.holdfast.platform.TokenBucket;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** One session's part in its firm's costs, and its own limits. It outlives the session's connections. */
@@ -29,9 +28,6 @@ public final class SessionAdmission {
     private final TokenBucket orderLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket cancelLimit = new TokenBucket(SECOND_NS);
     private final TokenBucket abuse = new TokenBucket(ABUSE_PER_SECOND, 100 * SECOND_NS);
-    private final RequestAllowance allowance = new RequestAllowance();
-    private final RequestAllowance endingReplaces = new RequestAllowance();
-    private final RequestAllowance reducingReplaces = new RequestAllowance();
     private FirmAccount firm;
     private long creditNs = Long.MIN_VALUE;
     private long inputDelayNs;
@@ -65,26 +61,22 @@ public final class SessionAdmission {
         return nowNs >= creditNs;
     }
 
-    public RequestAllowance getAllowance() {
-        return allowance;
-    }
-
-    /** Tells whether a replace that ends its order may be stored at the critical storage level. */
-    public boolean tryAdmitEndingReplace() {
-        return endingReplaces.tryAdmitRequest();
-    }
-
-    /** The same for a replace that lowers its order's quantity, and so ends it if an unreported fill has reached that. */
-    public boolean tryAdmitReducingReplace() {
-        return reducingReplaces.tryAdmitRequest();
-    }
-
     public boolean canCancelWithoutCredit() {
         return unconfirmedCancelCount < MAX_UNCONFIRMED_CANCEL_COUNT;
     }
 
     boolean isRestricted(long nowNs) {
         return venue.isRestricted(sessionId, nowNs);
+    }
+
+    /** Tells whether no further response to the firm may be stored, so that its sessions must be logged out. */
+    public boolean isSuspended(long nowNs) {
+        return venue.isSuspended(sessionId, nowNs) || firm.exceedsBacklogShare();
+    }
+
+    /** Counts the {@code recordBytes} that a late response has added to the record stream. */
+    public void onLateResponse(int recordBytes) {
+        firm.addBacklog(recordBytes);
     }
 
     /** Tells whether the connection has sent so much garbled or invalid input that it must get a Logout. */
@@ -122,9 +114,6 @@ public final class SessionAdmission {
     public void onReport(ReportDecoder report, long nowNs) {
         if (unconfirmedCancelCount > 0 && report.execType() == EXEC_TYPE_CANCELED) {
             unconfirmedCancelCount--;
-        }
-        if (report.execType() == EXEC_TYPE_CANCELED && report.kind() == ReportKind.EXECUTION) {
-            allowance.onOrderCanceled();
         }
         if (report.inboundSeqNum() > 0) {
             takerOrderId = report.orderId();
@@ -165,14 +154,7 @@ public final class SessionAdmission {
         if (!isStale && !tryAcquire(orderLimit, limits.maxOrdersPerSecond(), nowNs)) {
             return Reason.THROTTLED;
         }
-        if (isRestricted(nowNs)) {
-            return Reason.STORAGE_BUDGET;
-        }
-        firm.restoreReserve();
-        endingReplaces.restoreAllowance();
-        reducingReplaces.restoreAllowance();
-        allowance.restoreAllowance();
-        return Reason.NONE;
+        return isRestricted(nowNs) && type != RequestType.STATUS ? Reason.STORAGE_BUDGET : Reason.NONE;
     }
 
     /** Returns the reason to refuse a cancel or mass cancel if it has no live order, or NONE. */
@@ -180,26 +162,7 @@ public final class SessionAdmission {
         if (!hasCredit(nowNs) && canCancelWithoutCredit()) {
             unconfirmedCancelCount++;
         }
-        if (isRestricted(nowNs)) {
-            return Reason.STORAGE_BUDGET;
-        }
-        allowance.restoreAllowance();
         return isStale || tryAcquire(cancelLimit, limits.maxCancelsPerSecond(), nowNs) ? Reason.NONE : Reason.THROTTLED;
-    }
-
-    /** See {@link VenueLimits#isCritical}. */
-    public boolean isStorageCritical() {
-        return venue.isCritical();
-    }
-
-    /** Tells whether the session's cancels may take only the storage that the budgets reserve for their orders. */
-    public boolean isStorageUsedUp(long nowNs) {
-        return venue.isCritical() && isRestricted(nowNs) && !firm.hasReserve();
-    }
-
-    /** Tells whether an answer that changes no order may be stored. */
-    public boolean tryReserveAnswer(long nowNs) {
-        return !isRestricted(nowNs) || firm.tryReserveAnswer();
     }
 
     /** Until a new connection has loaded its open orders, {@code hasCapacity} counts too few, so a refusal stands. */

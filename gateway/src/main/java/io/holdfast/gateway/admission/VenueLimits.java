@@ -1,27 +1,20 @@
 package io.holdfast.gateway.admission;
 
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
-import io.holdfast.protocol.sbe.Flag;
 import java.util.BitSet;
 
 /** What the leader last announced about the matchers' capacity and storage. */
 public final class VenueLimits {
-    /** How many answers that change no order all firms together may have stored once the budget is exhausted. */
-    private static final int RESERVED_ANSWER_COUNT = 100_000;
-
     /** A leader repeats a restriction for as long as it holds. One of an earlier release sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
 
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
-    private boolean isExhausted;
-    private boolean isCritical;
+    private long backlogBytes;
     private long maxBacklogBytes = Long.MAX_VALUE;
-    private boolean isBacklogExceeded;
-    private boolean hasBacklogRoomForReserve = true;
-    private int reserveUseCount;
     private BitSet restrictedSessions = new BitSet();
+    private BitSet suspendedSessions = new BitSet();
     private long expiryNs = Long.MIN_VALUE;
 
     /** The last rate outlasts an election, so that a flood adds nothing to its backlog. In an outage there is no limit. */
@@ -31,40 +24,37 @@ public final class VenueLimits {
 
     /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */
     public void updateRestrictions(long backlogBytes, long leaderlessNs, long nowNs) {
-        isBacklogExceeded = backlogBytes > maxBacklogBytes;
-        // The reserves are fixed counts, which a small budget cannot hold on top of the backlog.
-        hasBacklogRoomForReserve = backlogBytes - maxBacklogBytes <= maxBacklogBytes / 4;
+        this.backlogBytes = backlogBytes;
         if (leaderlessNs > 0 && nowNs - leaderlessNs < expiryNs) {
             expiryNs = nowNs + VALIDITY_NS;
         }
     }
 
     public void onBudgetState(BudgetStateDecoder state, long nowNs) {
-        reserveUseCount = isExhausted && nowNs < expiryNs ? reserveUseCount : 0;
         expiryNs = nowNs + VALIDITY_NS;
-        isExhausted = state.exhausted() == Flag.TRUE;
-        isCritical = state.critical() == Flag.TRUE;
         maxBacklogBytes = state.maxBacklogBytes() > 0 ? state.maxBacklogBytes() : Long.MAX_VALUE;
-        byte[] bitmap = new byte[state.restrictedSessionsLength()];
-        state.getRestrictedSessions(bitmap, 0, bitmap.length);
-        restrictedSessions = BitSet.valueOf(bitmap);
-    }
-
-    boolean hasReserve() {
-        return hasBacklogRoomForReserve && reserveUseCount < RESERVED_ANSWER_COUNT;
-    }
-
-    boolean tryReserveAnswer() {
-        reserveUseCount = Math.min(reserveUseCount + 1, RESERVED_ANSWER_COUNT + 1);
-        return hasBacklogRoomForReserve && reserveUseCount <= RESERVED_ANSWER_COUNT;
+        byte[] restrictedBitmap = new byte[state.restrictedSessionsLength()];
+        state.getRestrictedSessions(restrictedBitmap, 0, restrictedBitmap.length);
+        restrictedSessions = BitSet.valueOf(restrictedBitmap);
+        byte[] suspendedBitmap = new byte[state.suspendedSessionsLength()];
+        state.getSuspendedSessions(suspendedBitmap, 0, suspendedBitmap.length);
+        suspendedSessions = BitSet.valueOf(suspendedBitmap);
     }
 
     public boolean isRestricted(int sessionId, long nowNs) {
-        return isBacklogExceeded || (nowNs < expiryNs && restrictedSessions.get(sessionId));
+        return nowNs < expiryNs && restrictedSessions.get(sessionId);
     }
 
-    /** Tells whether a restricted firm's refused cancels and replaces are stored only within its reserve. */
-    boolean isCritical() {
-        return isCritical || isBacklogExceeded;
+    boolean isSuspended(int sessionId, long nowNs) {
+        return nowNs < expiryNs && suspendedSessions.get(sessionId);
+    }
+
+    long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    /** Returns how many more bytes of uncommitted records the budgets have room for. The result may be negative. */
+    long getFreeBacklogBytes() {
+        return maxBacklogBytes - backlogBytes;
     }
 }

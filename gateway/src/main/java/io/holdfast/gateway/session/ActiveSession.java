@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * One epoch of a FIX session: from its committed Logon until its connection is gone, its requests have settled and its
  * closing record is appended. It joins the socket, the session protocol, the order flow and the numbering.
  */
-public final class ActiveSession implements SocketListener, SessionHost, FetchOwner {
+public final class ActiveSession implements SocketListener, SessionHost, FetchOwner, SuspensionLogout.Connection {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveSession.class);
     private static final long WATERMARK_INTERVAL_NS = 500_000_000L;
 
@@ -80,7 +80,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final OrderFlow flow;
     private final ReportedOrders orders;
     private final RequestGate gate;
-    private final Runnable removeSkippedHead;
+    private final SuspensionLogout suspension;
     private final LogonReplyGate logonGate;
     private final LogonResolver logonResolver;
     private final Resender resender;
@@ -134,7 +134,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         resender = factory.createResender(this, entry, encoder, queue, delivery);
         keepAlive = factory.createKeepAliveSender(logon, queue, encoder, delivery);
         gate = factory.createGate(entry, orders, flow, outbound);
-        removeSkippedHead = () -> lateResponder.removeSkippedHead(flow, orders, outbound);
+        suspension = new SuspensionLogout(admission, this, nowNs);
         logonGate = factory.createLogonGate();
         logonResolver = factory.createLogonResolver(logon, outbound);
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
@@ -261,10 +261,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Numbers and queues a report if it is the next one. Any other is a repeat, or comes again after a pause. */
     public void onReport(long reportIndex, ReportDecoder report) {
         if (output.isRepeatedReport(reportIndex)) {
-            if (output.isNextReport(-reportIndex) && canSendReports()) {
-                lateResponder.sendUnstoredAnswer(flow, orders, outbound, report);
-                onOutputQueued();
-            }
             return;
         }
         if (!output.isNextReport(reportIndex) || !canSendReports()) {
@@ -276,7 +272,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
-        flow.onReport(reportIndex, report, removeSkippedHead);
+        flow.onReport(reportIndex, report);
         if (report.sessionId() == entry.getSessionId()) {
             orders.trackReport(report);
         }
@@ -284,7 +280,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         onOutputQueued();
         if (output.isBacklogged()) {
             flushOutput();
-            if (output.isBacklogged() && !(flow.awaitsUnstoredAnswer() && output.canDeferPause())) {
+            if (output.isBacklogged()) {
                 output.pauseReports();
             }
         }
@@ -380,6 +376,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (client.getStallNs() >= MAX_ELECTION_NS) {
             protocol.sendDeferredHeartbeats();
         }
+        suspension.pollSuspension(nowNs);
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         if (protocol.canAcceptMessage() && !logonGate.isClosed() && !socket.isInputSuspended()) {
             awaitsFirstInput &= nowNs - replyTimeNs < RESEND_REQUEST_TIMEOUT_NS;
@@ -446,7 +443,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         socket.endBacklogIfCaughtUp(message, clock.getEpochNs());
         admission.onMessage(length, clock.getNowNs());
-        protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        if (MsgTypes.isSessionMessage(message.getMsgType()) || suspension.admitApplicationMessage(clock.getNowNs())) {
+            protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+        }
         keepAlive.onBrokerMessage(message, clock.getNowNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
@@ -534,7 +533,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public void sendBusinessReject(DirectBuffer businessReject) {
         if (output.hasLeaseCapacity(client.getSequenceLease())) {
-            gate.sendMalformedReject(businessReject);
+            outbound.sendLocalMessage(businessReject, businessReject.capacity());
             onOutputQueued();
         }
     }
@@ -585,6 +584,23 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     @Override
     public boolean hasUnansweredRequests() {
         return !flow.isEmpty();
+    }
+
+    @Override
+    public boolean awaitsFinalReports() {
+        return getOpenOrderCount() > 0 && client.getLeaderlessNs() < MAX_ELECTION_NS;
+    }
+
+    @Override
+    public void appendSuspension() {
+        if (client.getActiveVersion() >= ClusterVersion.V5) {
+            outbound.appendSuspension();
+        }
+    }
+
+    @Override
+    public void logOutForSuspension() {
+        protocol.logOut(SuspensionLogout.LOGOUT_TEXT, DisconnectReason.STORAGE_LIMIT);
     }
 
     @Override
@@ -694,6 +710,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!flow.isEmpty()) {
             return true;
         }
+        suspension.pollSuspension(clock.getNowNs());
         if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
         }

@@ -22,7 +22,6 @@ import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -84,12 +83,8 @@ final class LateResponder {
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && canRespond(output); count++) {
             wrapHead(queue, orders);
-            if (hasUnstoredAnswer() && !isCancel()) {
-                if (request.refusal() == Reason.STORAGE_REJECTED && !flow.isHeadCommitted()) {
-                    holdRefusal(orders, outbound, isConnected);
-                }
-                removeSkippedHead(flow, orders, outbound);
-            } else if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
+            long backlogBytes = records.getUncommittedBytes();
+            if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 removeUnreportedHead(flow, orders);
             } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
                 return;
@@ -114,6 +109,7 @@ final class LateResponder {
                 }
                 sendResponse(flow, outbound, notice, noticeLength);
             }
+            flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
         }
     }
 
@@ -130,7 +126,7 @@ final class LateResponder {
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isMassQueryDue() && canRespond(output); count++) {
             requestBytes.wrap(flow.removeOldestMassQuery());
             request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
-            sendLateMessage(flow, outbound, rejects.getBuffer(), encodeLateReject(/* isTransmitted= */ true));
+            sendLateMessage(outbound, rejects.getBuffer(), encodeLateReject(/* isTransmitted= */ true));
         }
     }
 
@@ -140,65 +136,6 @@ final class LateResponder {
                 ? BusinessRejectReason.OUTCOME_UNKNOWN
                 : BusinessRejectReason.CLUSTER_UNAVAILABLE;
         return rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
-    }
-
-    /** Ignores an answer that a new leader repeats, also from before a reset, or whose request has been refused as late. */
-    void sendUnstoredAnswer(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound, ReportDecoder answer) {
-        RequestQueue queue = flow.getQueue();
-        int requestOffset = queue.findTransmittedRequest(answer.inboundSeqNum());
-        boolean isQueued = requestOffset >= 0
-                && Receipt.getTimeNs(request.wrapAndApplyHeader(queue.getBuffer(), requestOffset, headerDecoder)
-                                .receipt())
-                        == Receipt.getTimeNs(Receipt.readReceipt(answer));
-        // A cancel that has left the queue has had its pending notice, and this is its outcome.
-        boolean isCancelOutcome = flow.tryRecordUnstoredAnswer(answer)
-                && (answer.requestType() == RequestType.CANCEL || answer.requestType() == RequestType.MASS_CANCEL);
-        if (isQueued) {
-            while (queue.getHeadSeqNum() < answer.inboundSeqNum()) {
-                removeSkippedHead(flow, orders, outbound);
-            }
-            removeUnstoredHead(flow, orders);
-        } else if (!isCancelOutcome) {
-            return;
-        }
-        if (!orders.getAmendments().isEmpty()) {
-            orders.getAmendments().onReport(outbound.getReportIndex() + 1, answer);
-        }
-        requestBytes.wrap(answer.buffer(), answer.offset() - HEADER_LENGTH, HEADER_LENGTH + answer.sbeDecodedLength());
-        outbound.sendUnstoredMessage(requestBytes);
-    }
-
-    /** Removes a request that gets no report. One whose unstored answer was lost is refused if it has changed nothing. */
-    void removeSkippedHead(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound) {
-        RequestQueue queue = flow.getQueue();
-        request.wrapAndApplyHeader(queue.getBuffer(), queue.getHeadOffset(), headerDecoder);
-        if (WaitingMassQueries.isMassQuery(request.requestType())) {
-            flow.deferHead();
-            return;
-        }
-        boolean mayHaveCanceled =
-                request.requestType() == RequestType.MASS_CANCEL || (isCancel() && request.possDup() == Flag.TRUE);
-        if (hasUnstoredAnswer() && !mayHaveCanceled) {
-            metrics.unavailableRejects.increment();
-            boolean mayHaveExecuted = request.refusal() == Reason.STORAGE_REJECTED
-                    && (request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE);
-            rejects.encodeUnavailableReject(
-                    request,
-                    mayHaveExecuted ? BusinessRejectReason.OUTCOME_UNKNOWN : BusinessRejectReason.CLUSTER_UNAVAILABLE,
-                    clock.getEpochNs());
-            outbound.sendUnstoredMessage(rejects.getBuffer());
-        }
-        removeUnstoredHead(flow, orders);
-    }
-
-    /** No stored report tells the cache where the ClOrdID of a cancel or replace with an unstored refusal leads. */
-    private void removeUnstoredHead(OrderFlow flow, ReportedOrders orders) {
-        request.wrapAndApplyHeader(flow.getQueue().getBuffer(), flow.getQueue().getHeadOffset(), headerDecoder);
-        if (request.refusal() == Reason.STORAGE_REJECTED
-                || (request.requestType() == RequestType.CANCEL && hasUnstoredAnswer())) {
-            orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
-        }
-        flow.removeHead();
     }
 
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
@@ -247,10 +184,6 @@ final class LateResponder {
         boolean isQuery = Messages.isQuery(request.requestType());
         boolean mayHaveBeenSeen = isTransmitted || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
         return isQuery || !(isCancel() || mayHaveBeenSeen);
-    }
-
-    private boolean hasUnstoredAnswer() {
-        return Messages.hasUnstoredAnswer(request.requestType(), request.refusal());
     }
 
     private boolean isCancel() {
@@ -311,9 +244,7 @@ final class LateResponder {
             orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
             return;
         }
-        if (request.refusal() != Reason.STORAGE_REJECTED) {
-            requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
-        }
+        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), isInUse, outbound);
         if (isConnected) {
             copySender.holdRequest(heldBytes, length, clock.getNowNs());
@@ -356,12 +287,12 @@ final class LateResponder {
     private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
         flow.removeHead();
         if (length > 0) {
-            sendLateMessage(flow, outbound, response, length);
+            sendLateMessage(outbound, response, length);
         }
     }
 
-    private void sendLateMessage(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
-        outbound.sendLocalMessage(response, flow.isStorageUsedUp() ? 0 : length);
+    private void sendLateMessage(OutboundSequence outbound, DirectBuffer response, int length) {
+        outbound.sendLocalMessage(response, length);
         records.skipCommitWait();
     }
 }

@@ -52,7 +52,6 @@ final class OrderFlow {
     private final RequestQueue queue;
     private final WaitingMassQueries massQueries;
     private final long logonSeqNum;
-    private final long logonEpochNs;
 
     /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
     private final BitSet answeredGapIndexes;
@@ -61,9 +60,6 @@ final class OrderFlow {
     private long lastOrderSeqNum;
 
     private long lastAnsweredSeqNum;
-
-    /** The inbound number of the last request whose answer the matchers send only once. */
-    private long lastUnstoredSeqNum;
 
     private long lastMassQuerySeqNum;
     /** When the mass queries were last known to wait only for their turn or for the broker. */
@@ -87,7 +83,6 @@ final class OrderFlow {
         admission = entry.getAdmission();
         grant = logon.grant();
         logonSeqNum = logon.request().seqNum();
-        logonEpochNs = clock.getEpochNs();
         answeredGapIndexes = grant.appliedSeqNums();
         bufferBudget = logon.socket().getBudget();
         queue = new RequestQueue(bufferBudget);
@@ -108,13 +103,8 @@ final class OrderFlow {
         return lastOrderSeqNum > lastAnsweredSeqNum;
     }
 
-    /** See {@link SessionAdmission#isStorageUsedUp}. */
-    boolean isStorageUsedUp() {
-        return admission.isStorageUsedUp(clock.getNowNs());
-    }
-
-    boolean awaitsUnstoredAnswer() {
-        return getFirstSeqNum(Long.MAX_VALUE) <= lastUnstoredSeqNum;
+    void chargeLateResponse(long recordBytes) {
+        admission.onLateResponse((int) recordBytes);
     }
 
     boolean hasUntransmitted() {
@@ -153,16 +143,6 @@ final class OrderFlow {
                         == Reason.NONE.value();
     }
 
-    /** Takes note of an unstored answer. Returns false if it is a repeat, or belongs to an earlier connection. */
-    boolean tryRecordUnstoredAnswer(ReportDecoder answer) {
-        long receipt = Receipt.readReceipt(answer);
-        boolean isNew = answer.inboundSeqNum() > lastAnsweredSeqNum
-                && Receipt.getGatewayIndex(receipt) == client.getClientId()
-                && Receipt.getTimeNs(receipt) >= logonEpochNs;
-        lastAnsweredSeqNum = isNew ? answer.inboundSeqNum() : lastAnsweredSeqNum;
-        return isNew;
-    }
-
     /** Queues a request. Returns false, after a Reject through {@code protocol}, if it cannot be represented. */
     boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
@@ -178,10 +158,7 @@ final class OrderFlow {
                         Receipt.packReceipt(clock.getEpochNs() - (clock.getNowNs() - arrivalNs), client.getClientId()));
         int sizeBefore = queue.getSizeBytes();
         long seqNum = message.getLong(Tags.MSG_SEQ_NUM);
-        if (refusal != Reason.NONE
-                && Messages.hasUnstoredAnswer(RequestTranslator.getRequestType(message.getMsgType()), refusal)) {
-            lastUnstoredSeqNum = seqNum;
-        } else if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
+        if (message.getMsgType() == MsgTypes.NEW_ORDER_SINGLE
                 || message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST) {
             lastOrderSeqNum = seqNum;
         } else if (WaitingMassQueries.isMassQuery(RequestTranslator.getRequestType(message.getMsgType()))) {
@@ -203,8 +180,8 @@ final class OrderFlow {
         }
     }
 
-    /** Removes the request that a report answers. {@code removeSkippedHead} must remove each earlier one. */
-    void onReport(long reportIndex, ReportDecoder report, Runnable removeSkippedHead) {
+    /** Removes the request that a report answers. Earlier ones get no report, or are mass queries that wait for their turn. */
+    void onReport(long reportIndex, ReportDecoder report) {
         // A drop copy's mass status is answered with the orders of other sessions.
         if (report.sessionId() != entry.getSessionId() && report.requestType() != RequestType.MASS_STATUS) {
             return;
@@ -231,10 +208,10 @@ final class OrderFlow {
         }
         while (!queue.isEmpty() && queue.getHeadSeqNum() <= answeredSeqNum && queue.getHeadRequestNumber() != 0) {
             metrics.recordResponse(clock.getNowNs() - queue.getHeadArrivalNs());
-            if (queue.getHeadSeqNum() == answeredSeqNum) {
-                removeHead();
+            if (queue.getHeadSeqNum() != answeredSeqNum && isMassQueryAt(queue.getHeadOffset())) {
+                deferHead();
             } else {
-                removeSkippedHead.run();
+                removeHead();
             }
         }
     }
@@ -345,9 +322,12 @@ final class OrderFlow {
 
     private boolean isQueuedMassQuery(long seqNum) {
         int offset = queue.findTransmittedRequest(seqNum);
-        return offset >= 0
-                && WaitingMassQueries.isMassQuery(RequestType.get(queue.getBuffer()
-                        .getByte(offset + Messages.HEADER_LENGTH + OrderRequestEncoder.requestTypeEncodingOffset())));
+        return offset >= 0 && isMassQueryAt(offset);
+    }
+
+    private boolean isMassQueryAt(int offset) {
+        return WaitingMassQueries.isMassQuery(RequestType.get(queue.getBuffer()
+                .getByte(offset + Messages.HEADER_LENGTH + OrderRequestEncoder.requestTypeEncodingOffset())));
     }
 
     private boolean hasUnansweredMassQuery() {

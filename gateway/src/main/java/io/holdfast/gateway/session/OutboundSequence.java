@@ -181,16 +181,11 @@ final class OutboundSequence {
     void sendLocalMessage(DirectBuffer body, int length) {
         beginLocalRecord();
         output.holdUntil(recordWriter.appendRecord(body, length));
-        if (length > 0 && !hasSentLogout) {
+        if (!hasSentLogout) {
             lastStoredSeqNum = nextSeqNum;
         }
         encoder.writeStoredMessage(
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
-    }
-
-    /** Sends the BusinessReject at the start of {@code body}, which a resend will gap-fill. */
-    void sendUnstoredMessage(DirectBuffer body) {
-        sendLocalMessage(body, /* length= */ 0);
     }
 
     /** Records the numbering so far and returns the watermark's position in the record stream. */
@@ -232,6 +227,10 @@ final class OutboundSequence {
 
     void appendOrderRateState(long emptyTimeNs) {
         recordWriter.appendOrderRateState(sessionId, emptyTimeNs);
+    }
+
+    void appendSuspension() {
+        recordWriter.appendSuspension(sessionId);
     }
 
     void appendClosingRecord(int reconnectTimeoutS, long firstResentSeqNum, long endResentSeqNum) {

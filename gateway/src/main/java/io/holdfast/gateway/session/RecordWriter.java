@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
 import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
+import io.holdfast.protocol.sbe.SuspendFirmEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -98,6 +99,14 @@ public final class RecordWriter {
                 .sessionEpoch(sessionEpoch)
                 .sendingTimeNs(sendingTimeNs);
         records.append(buffer, 0, message.limit());
+    }
+
+    /** Requires cluster version 5. */
+    void appendSuspension(int sessionId) {
+        SuspendFirmEncoder request = new SuspendFirmEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId);
+        records.append(buffer, 0, request.limit());
     }
 
     void appendOrderRateState(int sessionId, long emptyTimeNs) {

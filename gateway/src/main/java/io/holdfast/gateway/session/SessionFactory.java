@@ -107,7 +107,7 @@ public final class SessionFactory {
 
     RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {
         return new RequestGate(
-                clock, client, rejects, metrics, orderTable, entry, orders, flow, outbound, new UnansweredClOrdIds());
+                clock, rejects, metrics, orderTable, entry, orders, flow, outbound, new UnansweredClOrdIds());
     }
 
     /** Returns the session's preloaded orders, or starts to load them. */

@@ -10,9 +10,6 @@ final class SessionOutput {
     private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
     private static final int LEASE_RESERVE_DIVISOR = 16;
 
-    /** Holds the answers to all requests that a session can have queued. */
-    private static final int MAX_DEFERRED_PAUSE_BACKLOG_BYTES = 8 * 1024 * 1024;
-
     private final RecordStream records;
     private final long slowReaderTimeoutNs;
     private final OutputQueue queue;
@@ -66,11 +63,6 @@ final class SessionOutput {
 
     boolean isBacklogged() {
         return !queue.isBacklogBelow(PAUSE_BACKLOG_BYTES) && !hasLogonCapacity();
-    }
-
-    /** Tells whether the backlog has room for the answers that a pause would lose, because no matcher stores them. */
-    boolean canDeferPause() {
-        return queue.isBacklogBelow(MAX_DEFERRED_PAUSE_BACKLOG_BYTES);
     }
 
     boolean isDrained() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.gateway.fixture.SbeMessages;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -16,7 +15,6 @@ import io.holdfast.protocol.sbe.RequestType;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SessionAdmissionTest {
@@ -168,21 +166,11 @@ class SessionAdmissionTest {
 
     @Test
     void ignoresARestrictionThatHasLapsedOrIsOfOtherSessions() {
-        restrictSession(false);
+        restrictSession();
         assertThat(admission.admitRequest(RequestType.NEW_ORDER, false, LIMITS, nowNs))
                 .isEqualTo(Reason.STORAGE_BUDGET);
         assertThat(sibling.isRestricted(nowNs)).isFalse();
         assertThat(admission.isRestricted(nowNs + SECOND_NS)).isFalse();
-    }
-
-    @Test
-    void limitsTheReserveOfEachFirmAndWithoutStorageThatOfAllFirms() {
-        restrictSession(true);
-        IntStream reservedCounts = IntStream.range(0, 11)
-                .mapToObj(_ -> new SessionAdmission(0, new FirmAccount(venue), venue))
-                .mapToInt(session -> countWhile(() -> session.tryReserveAnswer(nowNs)));
-
-        assertThat(reservedCounts.toArray()).startsWith(10_000).endsWith(10_000, 0);
     }
 
     @Test
@@ -197,7 +185,7 @@ class SessionAdmissionTest {
 
     @Test
     void keepsARestrictionUntilALeaderHasBeenSilentAboutIt() {
-        restrictSession(false);
+        restrictSession();
         for (long leaderlessNs = SECOND_NS / 2; leaderlessNs < 60 * SECOND_NS; leaderlessNs += SECOND_NS / 2) {
             nowNs += SECOND_NS / 2;
             venue.updateRestrictions(0, leaderlessNs, nowNs);
@@ -205,18 +193,6 @@ class SessionAdmissionTest {
         }
         venue.updateRestrictions(0, 0, nowNs + SECOND_NS);
         assertThat(admission.isRestricted(nowNs + SECOND_NS)).isFalse();
-    }
-
-    @Test
-    void endsTheReservesOnceTheBacklogIsAQuarterAboveItsLimit() {
-        UnsafeBuffer state =
-                SbeMessages.encodeMessage(new BudgetStateEncoder(), fields -> fields.maxBacklogBytes(1000));
-        venue.onBudgetState(new BudgetStateDecoder().wrapAndApplyHeader(state, 0, new MessageHeaderDecoder()), nowNs);
-
-        venue.updateRestrictions(1250, SECOND_NS, nowNs);
-        assertThat(admission.tryReserveAnswer(nowNs)).isTrue();
-        venue.updateRestrictions(1251, SECOND_NS, nowNs);
-        assertThat(admission.tryReserveAnswer(nowNs)).isFalse();
     }
 
     private int countUntilFlooding(boolean isGarbled) {
@@ -264,9 +240,8 @@ class SessionAdmissionTest {
         IntStream.range(0, fillCount).forEach(_ -> admission.onReport(fill, nowNs));
     }
 
-    private void restrictSession(boolean isExhausted) {
-        Consumer<BudgetStateEncoder> setFields =
-                state -> state.exhausted(Messages.toFlag(isExhausted)).putRestrictedSessions(new byte[] {1}, 0, 1);
+    private void restrictSession() {
+        Consumer<BudgetStateEncoder> setFields = state -> state.putRestrictedSessions(new byte[] {1}, 0, 1);
 
         venue.onBudgetState(
                 new BudgetStateDecoder()

@@ -9,7 +9,6 @@ import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
@@ -30,26 +29,9 @@ class FloodTranscriptTest {
             .toList());
 
     @Test
-    void storesOnlyAReserveOfRefusalsForARestrictedSession() {
-        BrokerConnection broker = logOnWithOrder(fixture);
-        restrictSession(broker, 1);
-
-        broker.sendOrder("X");
-        assertThat(fixture.waitForOrder(1).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
-        broker.sendOrder("Y");
-        broker.expectMessage("35=j|34=10002|379=Y|380=0");
-
-        assertThat(fixture.log.listRequests(OrderRequestDecoder::new)).hasSize(2);
-        assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
-                .filteredOn(record -> record.seqNum() == 10_002)
-                .extracting(SequenceRecordDecoder::bodyLength)
-                .containsExactly(0);
-    }
-
-    @Test
     void hidesNoFaultOfAReplaceBehindTheStorageLimit() {
         BrokerConnection broker = logOnWithOrder(fixture);
-        restrictSession(broker, 9999);
+        restrictSession();
 
         broker.sendMessage("G", "11=Y|41=LIVE|55=SYM0|65=WI|54=1|38=90|40=2|44=10");
 
@@ -83,55 +65,29 @@ class FloodTranscriptTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {ClusterVersion.V2, ClusterVersion.V3})
-    void storesEveryReplaceCancelAndPossibleRepeatBeyondTheReserve(int clusterVersion) {
+    @Test
+    void requestsAStoredAnswerForEveryRequestOfARestrictedSession() {
         BrokerConnection broker = logOnWithOrder(fixture);
-        fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(clusterVersion));
-        restrictSession(broker, 0);
+        for (int count = 0; count < 10_001; count++) {
+            restrictSession();
+            broker.sendMessage("U1", "58=A");
+            broker.expectMessage("380=3");
+        }
 
         broker.sendCancel("C1", "UNKNOWN");
         broker.sendReplace("Y", "LIVE");
         broker.sendCancel("C2", "Y");
-        broker.sendMessage("D", "97=Y|11=LIVE|55=SYM0|54=1|38=100|40=2|44=10");
+        broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
+        broker.sendOrder("X");
         fixture.runFor(200);
 
         assertThat(fixture.log.listRequests(OrderRequestDecoder::new))
-                .extracting(request -> request.refusal() + "|" + request.clOrdId() + "|" + request.origClOrdId())
+                .extracting(request -> request.refusal() + "|" + request.clOrdId())
                 .containsExactly(
-                        "NONE|LIVE|", "NONE|C1|UNKNOWN", "STORAGE_BUDGET|Y|LIVE", "NONE|C2|Y", "STORAGE_BUDGET|LIVE|");
-        assertThat(fixture.waitForOrder(4).possResend()).isEqualTo(Flag.TRUE);
-    }
-
-    @Test
-    void sendsAnUnstoredStatusAnswerOnceAndRefusesARequestWhoseAnswerWasLost() {
-        BrokerConnection broker = logOnWithOrder(fixture);
-        fixture.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
-        restrictSession(broker, 0);
-        fixture.runFor(200);
-
-        broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
-        broker.sendOrder("Y");
-        broker.expectMessage("35=j|379=Y|380=0");
-        broker.sendMessage("H", "11=LIVE|55=SYM0|54=1");
-        assertThat(fixture.waitForOrder(2).clOrdId()).isEqualTo("LIVE");
-        assertThat(fixture.waitForOrder(2).refusal()).isEqualTo(Reason.STORAGE_BUDGET);
-        long receipt = fixture.waitForOrder(2).receipt();
-        for (int count = 0; count < 2; count++) {
-            fixture.getLeader()
-                    .sendReport(
-                            -2,
-                            "LIVE",
-                            report -> report.requestType(RequestType.STATUS)
-                                    .execType((byte) 'I')
-                                    .execId(7)
-                                    .lastPrice(receipt)
-                                    .inboundSeqNum(10_005));
-        }
-
-        broker.expectMessage("35=j|45=10003|380=4");
-        broker.expectMessage("35=8|11=LIVE|150=I|39=0|151=100");
-        broker.expectSilence(2000);
+                        "NONE|LIVE", "NONE|C1", "STORAGE_BUDGET|Y", "NONE|C2", "NONE|LIVE", "STORAGE_BUDGET|X");
+        assertThat(fixture.log.listRequests(SequenceRecordDecoder::new))
+                .filteredOn(record -> record.bodyLength() > 0)
+                .hasSize(10_001);
     }
 
     @Test
@@ -180,15 +136,10 @@ class FloodTranscriptTest {
         return broker;
     }
 
-    /** Uses up all but {@code remainingCount} answers of the reserve. */
-    private void restrictSession(BrokerConnection broker, int remainingCount) {
-        for (int count = remainingCount; count < 10_000; count++) {
-            fixture.getLeader()
-                    .sendMessage(new BudgetStateEncoder(), state -> state.putRestrictedSessions(new byte[] {1}, 0, 1));
-            fixture.runFor(count == remainingCount ? 5 : 0);
-            broker.sendMessage("U1", "58=A");
-            broker.expectMessage("380=3");
-        }
+    private void restrictSession() {
+        fixture.getLeader()
+                .sendMessage(new BudgetStateEncoder(), state -> state.putRestrictedSessions(new byte[] {1}, 0, 1));
+        fixture.runFor(5);
     }
 
     /** The last message waits in the socket for longer than the tolerance of SendingTime. */

@@ -58,6 +58,7 @@ public final class ArchiveService {
     private boolean isListed;
     private long nextPlanNs = Long.MIN_VALUE;
     private long requiredBytes;
+    private long openDayBytes;
     private int pendingReadCount;
 
     public ArchiveService(
@@ -96,9 +97,14 @@ public final class ArchiveService {
         return peers.getMajorityDayCount();
     }
 
-    /** Returns the disk space of the files, and that expected for the days without one, the open day among them. */
+    /** Returns the disk space of the files, and that expected for the closed days without one. */
     public long getRequiredBytes() {
         return requiredBytes;
+    }
+
+    /** Returns the disk space expected for the file of the open day. */
+    public long getOpenDayBytes() {
+        return openDayBytes;
     }
 
     public @Nullable String findNote() {
@@ -250,7 +256,8 @@ public final class ArchiveService {
     private void planFiles(ClosedDays days) {
         int completeCount = days.getSealedCount();
         requiredBytes = 0;
-        for (int dayNumber = days.getRemovedCount(); dayNumber <= days.getClosedCount(); dayNumber++) {
+        openDayBytes = days.measureStoreBytes(days.getClosedCount()) / ASSUMED_COMPRESSION_RATIO;
+        for (int dayNumber = days.getRemovedCount(); dayNumber < days.getClosedCount(); dayNumber++) {
             DayId day = days.getDayId(dayNumber);
             ArchiveFile file = directory.getFiles().get(day);
             long size = file == null ? days.measureStoreBytes(dayNumber) / ASSUMED_COMPRESSION_RATIO : file.size();

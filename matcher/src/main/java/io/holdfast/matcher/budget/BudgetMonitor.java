@@ -7,8 +7,8 @@ import io.holdfast.config.Metrics;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.EngineCounters;
-import io.holdfast.engine.MessageConsumer;
 import io.holdfast.engine.SessionQueries;
+import io.holdfast.engine.VenueQueries;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Environment;
@@ -17,8 +17,13 @@ import io.holdfast.protocol.GatewaySet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +33,7 @@ public final class BudgetMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
     private static final long MIB = 1024 * 1024;
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long URGENT_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /**
      * Freed records serve only their own table, so the allocated memory can outgrow the used one. Each byte of it above
@@ -35,8 +41,9 @@ public final class BudgetMonitor {
      */
     private static final int EXCESS_MEMORY_WEIGHT = 4;
 
-    /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. {@code archiveBytes} is the disk space that the archive needs. */
-    public record Limits(long hostMemoryBytes, RaftConfig.Sizes logSizes, LongSupplier archiveBytes) {}
+    /** {@code hostMemoryBytes} is all that the nodes of this matcher's host share. The suppliers return the disk space that the archive needs. */
+    public record Limits(
+            long hostMemoryBytes, RaftConfig.Sizes logSizes, LongSupplier closedDayBytes, LongSupplier openDayBytes) {}
 
     private final Engine engine;
     private final Replica replica;
@@ -44,16 +51,18 @@ public final class BudgetMonitor {
     private final DiskBudgetProbe diskProbe;
     private final QuotaPublisher publisher;
     private final BudgetMetrics metrics;
-    private final RaftConfig.Sizes logSizes;
-    private final LongSupplier archiveBytes;
+    private final Limits limits;
     private final GatewaySet configuredGateways;
     private final long maxAllocatedBytes;
-    private final BitSet restrictedSessions = new BitSet();
+    private final FirmSuspensions suspensions;
+    private BitSet restrictedSessions = new BitSet();
+    private BitSet suspendedSessions = new BitSet();
 
     private StorageSize usage = new StorageSize(0, 0);
     private long nextSampleNs = Long.MIN_VALUE;
+    private long lastPollNs;
 
-    /** {@code gateways} sends a message to every linked gateway. */
+    /** {@code gateways} sends each linked gateway the message for its index. */
     public BudgetMonitor(
             ClusterConfig config,
             int matcherIndex,
@@ -62,7 +71,7 @@ public final class BudgetMonitor {
             Engine engine,
             Replica replica,
             Proposer proposer,
-            MessageConsumer gateways,
+            Consumer<IntFunction<DirectBuffer>> gateways,
             Metrics metrics) {
         HostShare share = HostShare.ofMatcher(config, matcherIndex);
         long memoryBudgetBytes = share.computeMemoryBudget(limits.hostMemoryBytes());
@@ -70,10 +79,10 @@ public final class BudgetMonitor {
         this.replica = replica;
         this.metrics = new BudgetMetrics(metrics);
         configuredGateways = config.getGatewaySet();
-        logSizes = limits.logSizes();
-        archiveBytes = limits.archiveBytes();
+        this.limits = limits;
         maxAllocatedBytes = Math.max(memoryBudgetBytes, share.deriveMemoryBudget(limits.hostMemoryBytes()));
         members = new MemberBudgets(matcherIndex, config.matchers().size());
+        suspensions = new FirmSuspensions(sessionId -> engine.getSessions().getFirmId(sessionId));
         publisher = new QuotaPublisher(engine, proposer, gateways);
         diskProbe = new DiskBudgetProbe(
                 environment,
@@ -86,8 +95,25 @@ public final class BudgetMonitor {
         return members;
     }
 
+    public void onReportAppended(int sessionId, DirectBuffer buffer, int offset, int length) {
+        suspensions.onReport(sessionId, buffer, offset, length);
+    }
+
+    public void onGatewayResponse(int sessionId, int length) {
+        suspensions.onGatewayResponse(sessionId, length);
+    }
+
+    /** A replay suspends nobody, because that suspension may have ended long ago. */
+    public void onFirmSuspended(int firmId) {
+        if (replica.isServing()) {
+            suspensions.suspendFirm(firmId, lastPollNs);
+        }
+    }
+
     public void pollTimer(long nowNs) {
-        if (nowNs < nextSampleNs) {
+        lastPollNs = nowNs;
+        long advanceNs = suspensions.isUpdateUrgent() ? SAMPLE_INTERVAL_NS - URGENT_SAMPLE_INTERVAL_NS : 0;
+        if (nowNs + advanceNs < nextSampleNs) {
             return;
         }
         diskProbe.pollTimer(nowNs);
@@ -102,28 +128,31 @@ public final class BudgetMonitor {
         if (usage.computeFractionOf(budget) < FairShare.FIRST_RESTRICTION_FRACTION) {
             return null;
         }
-        return "near its storage budget: memory %d of %d MiB, disk %d of %d MiB, restricted sessions %d"
+        return "near its storage budget: memory %d of %d MiB, disk %d of %d MiB, restricted sessions %d, suspended sessions %d"
                 .formatted(
                         usage.memoryBytes() / MIB,
                         budget.memoryBytes() / MIB,
                         usage.diskBytes() / MIB,
                         budget.diskBytes() / MIB,
-                        restrictedSessions.cardinality());
+                        restrictedSessions.cardinality(),
+                        suspendedSessions.cardinality());
     }
 
     /** Returns false if it must be repeated at once. */
     private boolean sampleUsage(long nowNs) {
-        EngineCounters counters = engine.getVenue().getCounters();
-        // Every report of an order repeats its fields.
-        long orderFieldBytes = engine.getVenue().estimateOpenAttributeBytes();
-        StorageSize baseUsage = estimateUsage(counters, orderFieldBytes);
-        StorageSize maxUsage = estimateUsage(
-                counters, orderFieldBytes + counters.restingOrderCount() * StorageSize.ORDER_RESERVE_BYTES);
-        long reserveBytes = Math.max(0, maxUsage.diskBytes() - baseUsage.diskBytes());
-        StorageSize budget = members.findMajorityBudget(maxUsage);
-        usage = baseUsage.addCountedReserve(budget, reserveBytes);
-        updateRestrictedSessions(budget, baseUsage);
-        metrics.setValues(usage, members.getOwnBudget(), restrictedSessions.cardinality());
+        StorageDemand demand = measureDemand();
+        StorageSize budget = members.findMajorityBudget(demand.estimateMaxSize());
+        StorageSize required = demand.estimateRequiredSize();
+        usage = demand.estimateUsage(budget);
+        BitSet restrictedFirms = findRestrictedFirms(budget, demand.estimateExpectedSize());
+        suspensions.updateSuspensions(restrictedFirms, engine.getSessions().getFirmCount(), demand, budget, nowNs);
+        updateSessions(restrictedFirms);
+        metrics.setValues(
+                usage,
+                required,
+                members.getOwnBudget(),
+                restrictedSessions.cardinality(),
+                suspendedSessions.cardinality());
         if (!replica.isLeader() || !engine.isVersionServed()) {
             return true;
         }
@@ -132,30 +161,59 @@ public final class BudgetMonitor {
                 configuredGateways.mergeWith(engine.getSessions().getGateways()).countMembers();
         publisher.broadcastRestrictions(
                 restrictedSessions,
+                suspendedSessions,
                 usedFraction,
-                baseUsage.computeMaxBacklogBytes(budget, reserveBytes, gatewayCount),
+                () -> new BacklogShares(demand.computeMaxBacklogBytes(budget), gatewayCount, engine.getSessions()),
                 nowNs);
+        publisher.cancelSuspendedOrders(suspendedSessions);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);
     }
 
-    private StorageSize estimateUsage(EngineCounters counters, long extraReportBytes) {
+    private StorageDemand measureDemand() {
+        VenueQueries venue = engine.getVenue();
+        EngineCounters counters = venue.getCounters();
         long excessBytes = Math.max(0, counters.stateBytes() - maxAllocatedBytes);
-        return StorageSize.estimateUsage(
-                        counters,
-                        engine.getVenue().getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
-                        engine.getVenue().estimateImageBytes(),
-                        logSizes,
-                        extraReportBytes)
-                .addDiskBytes(archiveBytes.getAsLong());
+        return new StorageDemand(
+                venue.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
+                venue.estimateImageBytes(),
+                counters.storeBytes() + venue.estimateOpenAttributeBytes(),
+                limits.closedDayBytes().getAsLong(),
+                limits.openDayBytes().getAsLong(),
+                counters.restingOrderCount(),
+                limits.logSizes());
     }
 
-    /** {@code baseUsage} excludes the reserve of the resting orders. */
-    private void updateRestrictedSessions(StorageSize budget, StorageSize baseUsage) {
-        boolean wasEmpty = restrictedSessions.isEmpty();
-        restrictedSessions.clear();
+    private void updateSessions(BitSet restrictedFirms) {
+        BitSet restricted = restrictedFirms.isEmpty() ? new BitSet() : selectSessions(restrictedFirms::get);
+        BitSet suspended = suspensions.isEmpty() ? new BitSet() : selectSessions(suspensions::isSuspended);
+        if (restrictedSessions.isEmpty() && !restricted.isEmpty()) {
+            LOG.warn("the majority's storage budget is nearly used up: new orders of the heaviest firms are refused");
+        } else if (!restrictedSessions.isEmpty() && restricted.isEmpty()) {
+            LOG.info("the storage budget restricts no firm any more");
+        }
+        suspended.stream()
+                .filter(sessionId -> !suspendedSessions.get(sessionId))
+                .mapToObj(engine.getSessions()::getFirmName)
+                .distinct()
+                .forEach(firm ->
+                        LOG.warn("firm {} is suspended: its refused requests would exceed a storage budget", firm));
+        restrictedSessions = restricted;
+        suspendedSessions = suspended;
+    }
+
+    private BitSet selectSessions(IntPredicate isFirmSelected) {
+        SessionQueries sessions = engine.getSessions();
+        return IntStream.range(0, sessions.getSessionCount())
+                .filter(sessionId -> isFirmSelected.test(sessions.getFirmId(sessionId)))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    private BitSet findRestrictedFirms(StorageSize budget, StorageSize expected) {
+        BitSet restrictedFirms = new BitSet();
         SessionQueries sessions = engine.getSessions();
         restrictFirms(
+                restrictedFirms,
                 usage.computeMemoryFractionOf(budget),
                 /* reserveFraction= */ 0,
                 sessions::estimateMemoryBytes,
@@ -163,17 +221,14 @@ public final class BudgetMonitor {
         double diskFraction = usage.computeDiskFractionOf(budget);
         // The disk holds two images of the memory.
         restrictFirms(
+                restrictedFirms,
                 diskFraction,
-                diskFraction - baseUsage.computeDiskFractionOf(budget),
+                diskFraction - expected.computeDiskFractionOf(budget),
                 id -> sessions.estimateStoreBytes(id)
                         + 2 * sessions.estimateMemoryBytes(id)
-                        + sessions.getRestingOrderCount(id) * StorageSize.CANCEL_REPORT_BYTES,
+                        + sessions.getRestingOrderCount(id) * StorageDemand.CANCEL_REPORT_BYTES,
                 engine.getVenue()::getPurgedStoreBytes);
-        if (wasEmpty && !restrictedSessions.isEmpty()) {
-            LOG.warn("the majority's storage budget is nearly used up: new orders of the heaviest firms are refused");
-        } else if (!wasEmpty && restrictedSessions.isEmpty()) {
-            LOG.info("the storage budget restricts no firm any more");
-        }
+        return restrictedFirms;
     }
 
     /**
@@ -181,7 +236,11 @@ public final class BudgetMonitor {
      * and the rest by their sessions' bytes. No firm pays for the {@code purgedBytes}.
      */
     private void restrictFirms(
-            double usedFraction, double reserveFraction, IntToLongFunction sessionBytes, LongSupplier purgedBytes) {
+            BitSet restrictedFirms,
+            double usedFraction,
+            double reserveFraction,
+            IntToLongFunction sessionBytes,
+            LongSupplier purgedBytes) {
         if (usedFraction < FairShare.FIRST_RESTRICTION_FRACTION) {
             return;
         }
@@ -197,11 +256,10 @@ public final class BudgetMonitor {
                 / Math.max(1, Arrays.stream(firmBytes).sum() + purgedBytes.getAsLong());
         double fractionPerOrder =
                 reserveFraction / Math.max(1, Arrays.stream(firmOrderCounts).sum());
-        for (int sessionId = 0; sessionId < sessions.getSessionCount(); sessionId++) {
-            int firmId = sessions.getFirmId(sessionId);
+        for (int firmId = 0; firmId < firmBytes.length; firmId++) {
             double firmFraction = firmBytes[firmId] * fractionPerByte + firmOrderCounts[firmId] * fractionPerOrder;
             if (FairShare.isExceeded(firmFraction, usedFraction, firmBytes.length)) {
-                restrictedSessions.set(sessionId);
+                restrictedFirms.set(firmId);
             }
         }
     }

@@ -2,23 +2,32 @@ package io.holdfast.matcher.budget;
 
 import io.holdfast.config.FairShare;
 import io.holdfast.engine.Engine;
-import io.holdfast.engine.MessageConsumer;
+import io.holdfast.engine.SessionQueries;
 import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
+import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsEncoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaEncoder;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** The leader's part: it tells the gateways which sessions are restricted, and the log whether all are. */
+/** The leader's part: it tells the gateways which sessions are restricted or suspended, and the log whether all are restricted. */
 final class QuotaPublisher {
     /** How often a BudgetState without restrictions is sent. */
     private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** From here on a gateway of release 0.3.0, which suspends no firm, leaves refusals unstored. */
+    private static final double CRITICAL_FRACTION = 0.85;
 
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -26,13 +35,14 @@ final class QuotaPublisher {
     private final BudgetStateEncoder budgetState = new BudgetStateEncoder();
     private final Engine engine;
     private final Proposer proposer;
-    private final MessageConsumer gateways;
+    private final Consumer<IntFunction<DirectBuffer>> gateways;
 
     private long commandEntryNumber;
     private long refusalEntryNumber;
+    private long cancelEntryNumber;
     private long nextIdleBroadcastNs = Long.MIN_VALUE;
 
-    QuotaPublisher(Engine engine, Proposer proposer, MessageConsumer gateways) {
+    QuotaPublisher(Engine engine, Proposer proposer, Consumer<IntFunction<DirectBuffer>> gateways) {
         this.engine = engine;
         this.proposer = proposer;
         this.gateways = gateways;
@@ -71,19 +81,52 @@ final class QuotaPublisher {
         });
     }
 
-    void broadcastRestrictions(BitSet restrictedSessions, double usedFraction, long maxBacklogBytes, long nowNs) {
-        if (restrictedSessions.isEmpty() && nowNs < nextIdleBroadcastNs) {
+    /** Before cluster version 5 no gateway can send SuspendFirm, so the leader cancels the orders as an operator would. */
+    void cancelSuspendedOrders(BitSet suspendedSessions) {
+        if (engine.getActiveVersion() >= ClusterVersion.V5
+                || !proposer.isSettled(cancelEntryNumber)
+                || engine.getVenue().hasPendingSweeps()) {
             return;
         }
-        nextIdleBroadcastNs = restrictedSessions.isEmpty() ? nowNs + IDLE_INTERVAL_NS : nowNs;
-        byte[] bitmap = restrictedSessions.toByteArray();
-        int length = budgetState
-                .wrapAndApplyHeader(buffer, 0, header)
-                .exhausted(Messages.toFlag(usedFraction >= FairShare.EXHAUSTED_FRACTION))
-                .critical(Messages.toFlag(usedFraction >= FairShare.CRITICAL_FRACTION))
-                .maxBacklogBytes(maxBacklogBytes)
-                .putRestrictedSessions(bitmap, 0, bitmap.length)
-                .limit();
-        gateways.onMessage(buffer, 0, length);
+        SessionQueries sessions = engine.getSessions();
+        suspendedSessions.stream()
+                .filter(id -> sessions.getRestingOrderCount(id) > 0)
+                .findFirst()
+                .ifPresent(sessionId -> {
+                    int length = new CancelFirmOrdersEncoder()
+                            .wrapAndApplyHeader(buffer, 0, header)
+                            .firm(sessions.getFirmName(sessionId))
+                            .limit();
+                    if (proposer.appendCommand(buffer, 0, length)) {
+                        cancelEntryNumber = proposer.getGatheredEntryNumber();
+                    }
+                });
+    }
+
+    void broadcastRestrictions(
+            BitSet restrictedSessions,
+            BitSet suspendedSessions,
+            double usedFraction,
+            Supplier<BacklogShares> sharesSource,
+            long nowNs) {
+        boolean isIdle = restrictedSessions.isEmpty() && suspendedSessions.isEmpty();
+        if (isIdle && nowNs < nextIdleBroadcastNs) {
+            return;
+        }
+        nextIdleBroadcastNs = isIdle ? nowNs + IDLE_INTERVAL_NS : nowNs;
+        byte[] restrictedBitmap = restrictedSessions.toByteArray();
+        byte[] suspendedBitmap = suspendedSessions.toByteArray();
+        BacklogShares shares = sharesSource.get();
+        gateways.accept(gatewayIndex -> {
+            int length = budgetState
+                    .wrapAndApplyHeader(buffer, 0, header)
+                    .exhausted(Messages.toFlag(usedFraction >= FairShare.EXHAUSTED_FRACTION))
+                    .critical(Messages.toFlag(usedFraction >= CRITICAL_FRACTION))
+                    .maxBacklogBytes(shares.computeMaxBacklogBytes(gatewayIndex))
+                    .putRestrictedSessions(restrictedBitmap, 0, restrictedBitmap.length)
+                    .putSuspendedSessions(suspendedBitmap, 0, suspendedBitmap.length)
+                    .limit();
+            return new UnsafeBuffer(buffer, 0, length);
+        });
     }
 }

@@ -14,11 +14,11 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that goes to the gateways. Each link gets one write per loop iteration. */
@@ -70,7 +70,6 @@ public final class GatewayOutput implements Agent {
     @Override
     public int doWork(long nowNs) {
         fairRate.finishIteration(replica.isEntryUnfinished(), nowNs);
-        subscriptions.evictUnstoredAnswers(nowNs);
         int workCount = sendBulkTraffic(nowNs);
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
@@ -113,11 +112,8 @@ public final class GatewayOutput implements Agent {
 
     public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
         long nextReportIndex = engine.getReports().getLastReportIndex(sessionId) + 1;
-        UnsafeBuffer answer = new UnsafeBuffer(new byte[length]);
-        answer.putBytes(0, buffer, offset, length);
         subscribeOwnerIfFirst(sessionId, nextReportIndex);
-        subscriptions.onUnstoredAnswer(
-                sessionId, nextReportIndex, answer, environment.getClock().getNanoTime());
+        subscriptions.onUnstoredAnswer(sessionId, nextReportIndex, buffer, offset, length);
     }
 
     /** Counts a request whose answer is no stored report. */
@@ -168,10 +164,20 @@ public final class GatewayOutput implements Agent {
     }
 
     /** Offers a message to every gateway. One whose link is full or closed misses it. */
-    public void broadcastMessage(DirectBuffer buffer, int offset, int length) {
+    private void broadcastMessage(DirectBuffer buffer, int offset, int length) {
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
                 gateway.link.offer(buffer, offset, length);
+            }
+        }
+    }
+
+    /** Like {@link #broadcastMessage}, with the message that {@code encodeMessage} returns for each gateway's index. */
+    public void sendToEachGateway(IntFunction<DirectBuffer> encodeMessage) {
+        for (GatewayLink gateway : gateways) {
+            if (gateway != null) {
+                DirectBuffer message = encodeMessage.apply(gateway.clientId);
+                gateway.link.offer(message, 0, message.capacity());
             }
         }
     }

@@ -26,9 +26,6 @@ final class Subscription {
     /** It is in the link's lagging queue, or a read from disk will put it there. */
     boolean isScheduled;
 
-    /** The last unstored answer that was sent or passed since the gateway subscribed. */
-    UnstoredAnswers.@Nullable Answer lastAnswer;
-
     Subscription(GatewayLink gateway, int sessionId, int generation) {
         this.generation = generation;
         this.gateway = gateway;

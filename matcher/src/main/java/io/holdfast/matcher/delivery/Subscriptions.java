@@ -25,7 +25,6 @@ final class Subscriptions {
             new UnsafeBuffer(new byte[PAYLOAD_LENGTH_OFFSET + ReportDeliveryEncoder.reportHeaderLength()]);
     private final ReportDeliveryEncoder delivery =
             new ReportDeliveryEncoder().wrapAndApplyHeader(deliveryHeader, 0, new MessageHeaderEncoder());
-    private final UnstoredAnswers unstoredAnswers = new UnstoredAnswers();
     private final Engine engine;
     private final Replica replica;
     private @Nullable Subscription[] firstBySessionId = new Subscription[0];
@@ -45,7 +44,6 @@ final class Subscriptions {
         Subscription subscription = findOrAddSubscription(gateway, sessionId);
         subscription.sessionEpoch = sessionEpoch;
         subscription.nextReportIndex = nextReportIndex;
-        subscription.lastAnswer = null;
         updateSubscription(subscription);
         // The gateway may have had no link when the logout became due.
         if (nextReportIndex != Subscription.ENDED && engine.getSessions().isLogoutRequired(sessionId)) {
@@ -100,17 +98,13 @@ final class Subscriptions {
         }
     }
 
-    void onUnstoredAnswer(int sessionId, long nextReportIndex, UnsafeBuffer answer, long nowNs) {
-        unstoredAnswers.addAnswer(sessionId, nextReportIndex, answer, nowNs);
+    /** Only a gateway of release 0.3.0 requests such an answer. It rejects the request itself if the answer does not arrive. */
+    void onUnstoredAnswer(int sessionId, long nextReportIndex, DirectBuffer buffer, int offset, int length) {
         for (Subscription subscription = getFirst(sessionId); subscription != null; subscription = subscription.next) {
-            if (subscription.isLive && !sendUnstoredAnswers(subscription)) {
-                scheduleCatchUp(subscription);
+            if (subscription.isLive) {
+                offerDelivery(subscription, -nextReportIndex, buffer, offset, length);
             }
         }
-    }
-
-    void evictUnstoredAnswers(long nowNs) {
-        unstoredAnswers.evictAnswers(nowNs);
     }
 
     /** Ends the subscriptions of earlier epochs, and starts the one that waited for this epoch. */
@@ -134,26 +128,10 @@ final class Subscriptions {
     /** Sends the report if it is the subscription's next and the link has room. */
     boolean sendReport(Subscription subscription, long reportIndex, DirectBuffer buffer, int offset, int length) {
         if (reportIndex != subscription.nextReportIndex
-                || !sendUnstoredAnswers(subscription)
                 || !offerDelivery(subscription, reportIndex, buffer, offset, length)) {
             return false;
         }
         subscription.nextReportIndex++;
-        return true;
-    }
-
-    /** Sends those that precede the next report, and returns false if the link is full. The gateway ignores repeats. */
-    private boolean sendUnstoredAnswers(Subscription subscription) {
-        UnstoredAnswers.Answer answer = unstoredAnswers.findNextAnswer(subscription.sessionId, subscription.lastAnswer);
-        while (answer != null && answer.nextReportIndex <= subscription.nextReportIndex) {
-            if (answer.nextReportIndex == subscription.nextReportIndex
-                    && !offerDelivery(
-                            subscription, -answer.nextReportIndex, answer.message, 0, answer.message.capacity())) {
-                return false;
-            }
-            subscription.lastAnswer = answer;
-            answer = unstoredAnswers.findNextAnswer(subscription.sessionId, answer);
-        }
         return true;
     }
 
@@ -174,7 +152,7 @@ final class Subscriptions {
         }
     }
 
-    /** Compares the subscription with the engine's state, and returns whether reports or unstored answers are still due to it. */
+    /** Compares the subscription with the engine's state, and returns whether reports are still due to it. */
     boolean checkLagging(Subscription subscription) {
         subscription.isLive = false;
         if (subscription.nextReportIndex == Subscription.ENDED
@@ -192,8 +170,7 @@ final class Subscriptions {
             subscription.gateway.requestSessionState(sessionId);
             return false;
         }
-        subscription.isLive = subscription.nextReportIndex > engine.getReports().getLastReportIndex(sessionId)
-                && sendUnstoredAnswers(subscription);
+        subscription.isLive = subscription.nextReportIndex > engine.getReports().getLastReportIndex(sessionId);
         return !subscription.isLive;
     }
 

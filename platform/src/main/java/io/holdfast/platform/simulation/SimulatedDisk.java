@@ -63,6 +63,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long operationsBeforeCrash = Long.MAX_VALUE;
     private long extraLatencyNs;
+    private long maxUsableBytes = Long.MAX_VALUE;
     private boolean isFull;
 
     /** Creates a disk for a test that needs no {@link Simulator}. */
@@ -131,7 +132,12 @@ public final class SimulatedDisk implements Disk {
     /** Returns the capacity less the sizes of all files, or 0 while the disk is {@linkplain #setFull full}. */
     @SuppressWarnings("MissingOverride")
     public long getUsableBytes() {
-        return isFull ? 0 : Math.max(0, capacityBytes - getUsedBytes());
+        return isFull ? 0 : Math.clamp(capacityBytes - getUsedBytes(), 0, maxUsableBytes);
+    }
+
+    /** Models another program that leaves {@code byteCount} free, however much this node writes. */
+    public void setMaxUsableBytes(long byteCount) {
+        maxUsableBytes = byteCount;
     }
 
     @Override

@@ -11,14 +11,15 @@ import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StorageBudgetTest {
     private static final int BATCH_SIZE = 200;
     private static final int MAX_ORDER_COUNT = 100_000;
 
-    /** Below a restricted firm's smallest reserve of 1,000 stored answers, so its first refused order must get 150=8. */
     private static final int STATUS_COUNT_PER_ORDER = 500;
 
     /** Their answers' SenderSubIDs alone exceed the disk budget of 500 MiB. */
@@ -38,9 +39,10 @@ class StorageBudgetTest {
             assertThat(floodUntilRefused(heavy, symbol).getValue(58)).contains("storage");
 
             light.expectResponse(formatBuy("a", symbol, 1, "1"), "150=0");
-            heavy.expectResponses(12_000, index -> formatBuy("R" + index, symbol, 1, "1"), "43=")
+            ReceivedMessage lastRefusal = heavy.expectResponses(
+                            12_000, index -> formatBuy("R" + index, symbol, 1, "1"), "43=")
                     .getLast()
-                    .assertFields("35=j|380=0");
+                    .assertFields("150=8");
             heavy.expectResponse(formatReplace("refused", "first", symbol, 2, "1"), "35=9|41=first|39=0");
             heavy.expectResponse(formatStatus("refused", symbol), "150=I|11=refused|39=0|38=1");
             heavy.expectResponse(formatCancel("C", "0-0", symbol), "150=4");
@@ -52,6 +54,7 @@ class StorageBudgetTest {
             heavy.expectResponse(formatCancel("cancel", "refused", symbol), "150=4|41=first");
             long seqNum = firstReport.getSeqNum();
             heavy.expectResponse("35=2|7=" + seqNum + "|16=" + seqNum, "43=Y|11=first");
+            heavy.expectResponse("35=2|7=%1$d|16=%1$d".formatted(lastRefusal.getSeqNum()), "43=Y|11=R11999");
             assertThat(CommandRun.runCommand(cluster, "status").assertExitCode(0))
                     .contains("near its storage budget", "restricted sessions 1");
 
@@ -73,7 +76,7 @@ class StorageBudgetTest {
             String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
             ReceivedMessage refusal = floodStatusUntilRefused(heavy, status, sibling, symbol);
             assertThat(refusal.assertFields("150=8").getValue(58)).contains("storage");
-            heavy.expectResponses(100_000, _ -> status, "150=I|39=0");
+            heavy.expectResponses(30_000, _ -> status, "150=I|39=0");
             light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
             long cancelSeqNum = heavy.expectResponse(formatCancel("last", "first", symbol), "150=4")
                     .getSeqNum();
@@ -99,6 +102,36 @@ class StorageBudgetTest {
                             .assertExitCode(0))
                     .contains("11=first", "34=" + cancelSeqNum)
                     .doesNotContain("150=I");
+        }
+    }
+
+    @Test
+    void floodingFirmIsSuspendedAndGetsAResendOfEveryAnswer() {
+        try (TestCluster cluster = TestCluster.startCluster(1, 1, "[storage]\ndisk_budget_mib = 150\n");
+                FixClient heavy = cluster.logOnNewSession(0, "firm=HEAVY");
+                FixClient light = cluster.logOnNewSession(0)) {
+            String symbol = cluster.allocateSymbol();
+            heavy.expectResponse(formatBuy("first", symbol, 1, "1"), "150=0");
+            String status = formatStatus("first", symbol).replace("35=H", "35=H|50=" + "S".repeat(200));
+
+            List<String> execIds = new ArrayList<>();
+            ReceivedMessage message = heavy.expectResponse(status, "150=I");
+            for (; message.hasFields("150=I"); message = heavy.expectMessage("35=8")) {
+                assertThat(execIds.size()).isLessThan(MAX_STATUS_COUNT);
+                if (execIds.size() % BATCH_SIZE == 0) {
+                    IntStream.range(0, BATCH_SIZE).forEach(_ -> heavy.sendMessage(status));
+                }
+                execIds.add(message.getValue(17));
+            }
+
+            execIds.add(message.assertFields("150=4|11=first").getValue(17));
+            assertThat(heavy.expectMessage("35=5").getValue(58)).contains("storage limit");
+            heavy.expectDisconnect();
+            light.expectResponse(formatBuy("after", symbol, 1, "1"), "150=0");
+            heavy.logOn(cluster.getFixAddress(0));
+            heavy.sendGapFill(Long.parseLong(heavy.expectMessage("35=2").getValue(7)), heavy.getNextSeqNum());
+            heavy.sendMessage("35=2|7=3|16=" + message.getSeqNum());
+            execIds.forEach(execId -> heavy.expectMessage("43=Y|17=" + execId));
         }
     }
 

@@ -12,6 +12,7 @@ import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -46,6 +47,10 @@ public final class CancelBarriers implements Barriers {
     private final Int2ObjectHashMap<CancelledOrderFinder> findersBySession = new Int2ObjectHashMap<>();
     private final RecordTable sessionRecords;
     private final RecordTable sessionBarriers;
+
+    /** Each session's last operator barrier that a suspension has caused. */
+    private final LongTable suspensionBarriers;
+
     private final RecordPool instrumentRecords;
     private final HashIndex instrumentIndex;
     private final Orders orders;
@@ -63,6 +68,7 @@ public final class CancelBarriers implements Barriers {
             StateMemory memory, RecordTable sessionRecords, Orders orders, Counters counters, BookEvents bookEvents) {
         this.sessionRecords = sessionRecords;
         this.sessionBarriers = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
+        this.suspensionBarriers = new LongTable(memory, "budget.suspension-barriers", 1);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
         this.superseded = new SupersededBarriers(memory);
@@ -109,8 +115,12 @@ public final class CancelBarriers implements Barriers {
         addSessionBarrier(sessionId, DISCONNECT_BARRIER);
     }
 
-    public void addOperatorBarrier(int sessionId) {
+    /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */
+    public void addOperatorBarrier(int sessionId, Reason reason) {
         addSessionBarrier(sessionId, OPERATOR_BARRIER);
+        if (reason == Reason.FIRM_SUSPENDED) {
+            suspensionBarriers.setValue(sessionId, 0, sessionBarriers.getLong(sessionId, OPERATOR_BARRIER));
+        }
     }
 
     public void addEndOfDayBarrier(int sessionId, long previousBarrier) {
@@ -155,7 +165,9 @@ public final class CancelBarriers implements Barriers {
             return Reason.NONE;
         }
         testBarriers(sessionId, order, orders.getOrderId(order), orders.isGoodTillCancel(order));
-        return earliestReason;
+        boolean isSuspension = earliestReason == Reason.OPERATOR
+                && suspensionBarriers.getValue(sessionId, 0) == sessionBarriers.getLong(sessionId, OPERATOR_BARRIER);
+        return isSuspension ? Reason.FIRM_SUSPENDED : earliestReason;
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
- * Bounds the memory of refusals at the storage limit. Such a refusal <em>displaces</em> the latest reusable ClOrdID of its
+ * Replays the unstored refusals of cluster version 4. Such a refusal <em>displaces</em> the latest reusable ClOrdID of its
  * order, which then stays valid only while it is in its session's ring.
  */
 final class DisplacedClOrdIds {

@@ -38,7 +38,10 @@ public final class MatchingRules {
         return seenVersion >= clusterVersion;
     }
 
+    /** Only a gateway of release 0.3.0 asks for that. Its journal may still hold such a cancel once version 5 is active. */
     public boolean hasUnstoredAnswer(Request request) {
-        return Messages.hasUnstoredAnswer(request.type, request.refusal) && isVersion3Active();
+        return Messages.hasUnstoredAnswer(request.type, request.refusal)
+                && isVersion3Active()
+                && !isActive(ClusterVersion.V5);
     }
 }
