@@ -222,6 +222,12 @@ public record ClusterConfig(
         return new DataDirectory(disk, clusterId, matchers.size(), node);
     }
 
+    public String getBindHost(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER
+                ? matchers.get(node.index()).bindHost()
+                : gateways.get(node.index()).bindHost();
+    }
+
     public int getMetricsPort(NodeId node) {
         return switch (node.kind()) {
             case MATCHER -> matchers.get(node.index()).metricsPort();

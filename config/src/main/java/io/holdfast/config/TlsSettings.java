@@ -11,7 +11,6 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.KeyManagerFactory;
@@ -21,21 +20,25 @@ import org.jspecify.annotations.Nullable;
 
 /** PKCS12 stores for TLS, both under one password. Without {@code trustStore}, the key store's certificates are trusted. */
 public record TlsSettings(Path keyStore, @Nullable Path trustStore, Secret password) {
-    /** Reads the key store, and returns when the first certificate in the chain of a key expires. */
-    public Instant readExpiryTime() {
+    /** Reads the key store, which blocks. */
+    public Certificates.Validity readValidity() {
         try {
             KeyStore store = loadStore(keyStore);
+            List<Instant> startTimes = new ArrayList<>();
             List<Instant> expiryTimes = new ArrayList<>();
             for (String alias : Collections.list(store.aliases())) {
                 for (Certificate certificate :
                         Objects.requireNonNullElse(store.getCertificateChain(alias), new Certificate[0])) {
+                    startTimes.add(
+                            ((X509Certificate) certificate).getNotBefore().toInstant());
                     expiryTimes.add(
                             ((X509Certificate) certificate).getNotAfter().toInstant());
                 }
             }
-            return expiryTimes.stream()
-                    .min(Comparator.naturalOrder())
-                    .orElseThrow(() -> new ConfigException(keyStore, "holds no private key with a certificate"));
+            if (startTimes.isEmpty()) {
+                throw new ConfigException(keyStore, "holds no private key with a certificate");
+            }
+            return new Certificates.Validity(keyStore, Collections.max(startTimes), Collections.min(expiryTimes));
         } catch (GeneralSecurityException e) {
             throw new ConfigException(keyStore, "cannot be used for TLS: " + e.getMessage());
         }

@@ -3,6 +3,7 @@ package io.holdfast.gateway;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
+import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.GatewaySettings;
@@ -178,8 +179,16 @@ public final class GatewayNode implements Agent {
         client.setFailoverListener(incidents::recordFailover);
         historyReplicator = new HistoryReplicator(history, environment.getClock());
         LinkHandler matcherHandler = historyReplicator.observeLinks(client);
+        Certificates certificates = Certificates.readCertificates(config, nodeId);
         OperatorService operators = new OperatorService(
-                client, matcherHandler, metrics, fixPort, sessions.getPreloader(), transport, matcherCount);
+                client,
+                matcherHandler,
+                metrics,
+                fixPort,
+                sessions.getPreloader(),
+                transport,
+                matcherCount,
+                () -> certificates.findProblem(environment.getClock()));
         transport.listen(
                 addresses.getAdminBindAddress(),
                 new AdminLinks(

@@ -25,7 +25,11 @@ import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +45,8 @@ final class OperatorService implements LinkHandler {
     private final Preloader preloader;
     private final Transport transport;
     private final int matcherCount;
-    private final UnsafeBuffer reply = new UnsafeBuffer(
-            new byte[HEADER_LENGTH + NodeStatusEncoder.BLOCK_LENGTH + NodeStatusEncoder.noteHeaderLength()]);
+    private final Supplier<Optional<String>> logonObstacle;
+    private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
@@ -53,7 +57,8 @@ final class OperatorService implements LinkHandler {
             FixPort fixPort,
             Preloader preloader,
             Transport transport,
-            int matcherCount) {
+            int matcherCount,
+            Supplier<Optional<String>> logonObstacle) {
         this.client = client;
         this.matcherHandler = matcherHandler;
         this.metrics = metrics;
@@ -61,6 +66,7 @@ final class OperatorService implements LinkHandler {
         this.preloader = preloader;
         this.transport = transport;
         this.matcherCount = matcherCount;
+        this.logonObstacle = logonObstacle;
     }
 
     @Override
@@ -99,11 +105,12 @@ final class OperatorService implements LinkHandler {
                 .sessionCount(fixPort.countSessions())
                 .draining(Messages.toFlag(fixPort.isDraining()));
         metrics.encodeStatus(status);
+        byte[] note = logonObstacle.get().orElse("").getBytes(StandardCharsets.UTF_8);
         status.maxVersion(ClusterVersion.LATEST)
                 .activeVersion(0)
                 .durableIndex(0)
                 .clockSkewNs(0)
-                .putNote(reply, 0, 0);
+                .putNote(note, 0, note.length);
         link.offer(reply, 0, HEADER_LENGTH + status.encodedLength());
     }
 

@@ -4,6 +4,7 @@ import io.holdfast.admin.CommandRecorder;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
+import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.LeaderChange;
@@ -154,6 +155,9 @@ final class EngineAgent implements Agent {
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
         status.addNoteSource(recordExchange::getWaitReason);
         status.addNoteSource(archive::findNote);
+        Certificates certificates = Certificates.readCertificates(config, NodeId.ofMatcher(index));
+        status.addNoteSource(
+                () -> certificates.findProblem(environment.getClock()).orElse(null));
         status.addNoteSource(() -> log.getStatus().damage());
         status.addNoteSource(() -> log.getStatus().waitReason());
         status.addNoteSource(() -> replica.isServing() ? log.getStatus().stallReason() : null);

@@ -2,6 +2,7 @@ package io.holdfast.node;
 
 import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
+import io.holdfast.config.Certificates;
 import io.holdfast.config.Metrics;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.Clock;
@@ -32,12 +33,14 @@ final class MonitoringServer implements AutoCloseable {
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Clock clock;
+    private final Certificates certificates;
     private final AtomicLong lastIterationNs;
     private volatile Metrics metrics = new Metrics();
     private @Nullable HTTPServer server;
 
     /** {@code clock} is the event loop's, whose origin is its own. */
-    MonitoringServer(Clock clock) {
+    MonitoringServer(Clock clock, Certificates certificates) {
+        this.certificates = certificates;
         this.clock = clock;
         this.lastIterationNs = new AtomicLong(clock.getNanoTime());
     }
@@ -117,7 +120,9 @@ final class MonitoringServer implements AutoCloseable {
         NodeState state = metrics.getNodeState();
         long gapNs = clock.getNanoTime() - lastIterationNs.getOpaque();
         boolean isAlive = gapNs < STALL_TIMEOUT.toNanos();
-        boolean isServing = metrics.isServing() && gapNs < READY_TIMEOUT.toNanos();
+        boolean isServing = metrics.isServing()
+                && gapNs < READY_TIMEOUT.toNanos()
+                && certificates.findProblem(clock).isEmpty();
         String description = isAlive ? NodeStatus.formatState(state) : "stalled";
         if (isAlive && !isServing && NodeStatus.isServing(state)) {
             description = "not serving";

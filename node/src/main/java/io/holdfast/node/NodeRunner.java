@@ -1,5 +1,6 @@
 package io.holdfast.node;
 
+import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.Metrics;
@@ -13,9 +14,11 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.NodeStoppedException;
 import io.holdfast.platform.logging.Logging;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -46,11 +49,17 @@ final class NodeRunner {
                 .hasCorePerThread();
         EventLoop.Options options =
                 new EventLoop.Options(spinNs, hasCorePerThread ? (long) (spinNs * WORKER_SPIN_SHARE) : 0);
-        Certificates certificates = Certificates.readCertificates(config, nodeId, Instant.now());
+        Certificates certificates = Certificates.readCertificates(config, nodeId);
+        certificates.requireValidity(Instant.now());
+        List<String> nodeHosts = config.listNodes().stream()
+                .map(node -> config.getOperatorAddress(node).getHostString())
+                .toList();
+        BindAddressCheck.checkBindHost(
+                nodeId, config.getBindHost(nodeId), nodeHosts, host -> new InetSocketAddress(host, 0));
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         // The HTTP server loads its classes before the node exists, so that no timer of the node runs meanwhile.
         try (EventLoop loop = new EventLoop(dataDirectory, options);
-                MonitoringServer server = new MonitoringServer(loop.getClock())) {
+                MonitoringServer server = new MonitoringServer(loop.getClock(), certificates)) {
             MonitoringServer.limitConnections(loop.getDescriptorBudget().getMaxMetricsConnectionCount());
             server.startListening(config.metricsBindHost(), config.getMetricsPort(nodeId));
             LOG.info(
@@ -65,7 +74,7 @@ final class NodeRunner {
                 loop.enablePollPacing();
             }
             Node node = factory.apply(loop);
-            certificates.addMetrics(node.metrics());
+            addCertificateMetrics(node.metrics(), certificates);
             addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
             placeThreads(config, nodeId, loop, node);
@@ -77,6 +86,20 @@ final class NodeRunner {
             exitCode.complete(CommandException.FAILED);
         }
         return exitCode.join();
+    }
+
+    private static void addCertificateMetrics(Metrics metrics, Certificates certificates) {
+        for (String tableName : Certificates.TABLE_NAMES) {
+            metrics.addGauge(
+                            "certificate_expiry_timestamp_seconds",
+                            "When a certificate of this process expires, or 0 if it has none.",
+                            "store",
+                            tableName)
+                    .setValue(certificates
+                            .findExpiryTime(tableName)
+                            .orElse(Instant.EPOCH)
+                            .getEpochSecond());
+        }
     }
 
     private static void addVersionMetrics(Metrics metrics, ClusterConfig config) {

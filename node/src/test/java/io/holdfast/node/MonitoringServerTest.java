@@ -2,6 +2,7 @@ package io.holdfast.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.Certificates;
 import io.holdfast.config.Metrics;
 import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.Clock;
@@ -10,29 +11,39 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MonitoringServerTest {
+    private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(1);
+
     @AutoClose
     private final PortReservation ports = PortReservation.reservePorts(1);
 
     private final int port = ports.getBasePort();
     private final Metrics metrics = new Metrics();
-    private final MonitoringServer server = new MonitoringServer(new Clock() {
-        @Override
-        public long getNanoTime() {
-            return nowNs;
-        }
+    private final MonitoringServer server = new MonitoringServer(
+            new Clock() {
+                @Override
+                public long getNanoTime() {
+                    return nowNs;
+                }
 
-        @Override
-        public long getEpochNanos() {
-            return 0;
-        }
-    });
+                @Override
+                public long getEpochNanos() {
+                    return nowNs;
+                }
+            },
+            new Certificates(Map.of(
+                    "fix_tls",
+                    new Certificates.Validity(
+                            Path.of("fix.p12"), Instant.EPOCH, Instant.EPOCH.plus(CERTIFICATE_LIFETIME)))));
     private volatile long nowNs;
 
     @BeforeEach
@@ -83,6 +94,18 @@ class MonitoringServerTest {
         nowNs = Duration.ofMinutes(2).toNanos();
         assertThat(fetchPath("/health").statusCode()).isEqualTo(503);
         assertThat(fetchPath("/ready").body()).isEqualTo("stalled\n");
+    }
+
+    @Test
+    void failsReadinessOnceTheCertificateHasExpired() throws Exception {
+        metrics.setNodeState(NodeState.READY);
+        nowNs = CERTIFICATE_LIFETIME.toNanos();
+        server.recordIteration(nowNs);
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(200);
+
+        nowNs = CERTIFICATE_LIFETIME.toNanos() + 1;
+        assertThat(fetchPath("/ready").statusCode()).isEqualTo(503);
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
     }
 
     @Test

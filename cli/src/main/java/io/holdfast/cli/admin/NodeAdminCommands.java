@@ -18,7 +18,6 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -161,8 +160,9 @@ public final class NodeAdminCommands {
             if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
                 broadcast.checkFailures();
             }
-            String note = describeRecovery(
+            String note = waitForRecovery(
                     client,
+                    broadcast,
                     broadcast.confirmedNodes().size() > file.config().matchers().size() / 2);
             output.printResult(
                     "Opened the recovery gate of " + broadcast.describeNodes() + ": " + note + ".",
@@ -230,18 +230,23 @@ public final class NodeAdminCommands {
                             reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
         }
 
-        private static String describeRecovery(OperatorClient client, boolean isMajorityForced) {
+        private static String waitForRecovery(OperatorClient client, Broadcast broadcast, boolean isMajorityForced) {
+            String prefix = "opened the recovery gate of " + broadcast.describeNodes() + ", but ";
             NodeStatus leader = Polling.pollUntil(
                             () -> client.queryMatchers().findLeader(),
-                            Optional::isPresent,
+                            sample ->
+                                    sample.filter(NodeStatus::hasSuspensionNote).isPresent(),
                             Duration.ofSeconds(isMajorityForced ? 60 : 5))
-                    .orElse(null);
-            if (leader == null) {
-                return "there is no leader yet; `holdfast status` says what the matchers wait for, and later the time of the last entry that survived";
-            }
-            return Objects.requireNonNullElse(
-                    leader.note(),
-                    "the leader has recorded no loss, so trading is NOT suspended and IDs may be issued again");
+                    .orElseThrow(
+                            () -> new CommandException(
+                                    CommandException.UNAVAILABLE,
+                                    prefix
+                                            + "there is no leader yet; `holdfast status` says what the matchers wait for, and later the time of the last entry that survived"));
+            return findSuspensionNote(leader)
+                    .orElseThrow(
+                            () -> new CommandException(
+                                    prefix
+                                            + "the leader has recorded no loss, so trading is NOT suspended and IDs may be issued again"));
         }
     }
 

@@ -98,6 +98,11 @@ public record NodeStatus(
         return note != null && note.contains("deferred until a gateway starts");
     }
 
+    /** Tells whether the note says that a certificate is not valid now, so that new connections may fail. */
+    public boolean hasInvalidCertificate() {
+        return state != null && note != null && note.contains("_tls certificate ");
+    }
+
     public boolean isMatcher() {
         return node.kind() == NodeId.Kind.MATCHER;
     }
@@ -107,6 +112,6 @@ public record NodeStatus(
     }
 
     public boolean acceptsLogons() {
-        return state == NodeState.READY && !isDraining;
+        return state == NodeState.READY && !isDraining && !hasInvalidCertificate();
     }
 }

@@ -35,9 +35,11 @@ public final class LocalCommand {
             ConfigLock.runLocked(cluster.getClusterFile().path(), () -> applyEditedRows(cluster));
             requireOpenFixPort(status.listGateways());
             NodeStatus leader = status.findLeader().orElseThrow();
-            // A forced recovery starts the gateways before `resume`, so a suspension does not fail the command.
-            System.out.println((leader.hasSuspensionNote() ? "Trading is suspended: " + leader.note() : "Ready")
-                    + ". The leader is " + leader.node()
+            if (leader.hasSuspensionNote()) {
+                throw new CommandException(
+                        CommandException.REFUSED, "the nodes are running. Trading is suspended: " + leader.note());
+            }
+            System.out.println("Ready. The leader is " + leader.node()
                     + (status.isEveryNodeServing() ? "" : "; " + status.describeProblems()) + ".");
         }
     }

@@ -14,7 +14,6 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,6 +42,9 @@ class ForcedRecoveryTest {
             assertThat(Polling.waitUntil(() -> nodes.getStatus().findLeader().isPresent(), Duration.ofSeconds(2)))
                     .as("a leader without confirmation")
                     .isFalse();
+            assertThat(runCommand(cluster, "force-recovery", survivor.toString(), "--accept-data-loss")
+                            .assertExitCode(CommandException.UNAVAILABLE))
+                    .contains("no leader yet");
             runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
 
             cluster.startAllNodes();
@@ -85,9 +87,7 @@ class ForcedRecoveryTest {
             assertThat(run.output())
                     .contains("Trading is suspended", "`holdfast resume`")
                     .doesNotContain("Ready");
-            KnownIssue.expectFailure(
-                    "Trading is suspended",
-                    () -> assertThat(run.exitCode()).as(run.output()).isEqualTo(CommandException.REFUSED));
+            run.assertExitCode(CommandException.REFUSED);
         }
     }
 }

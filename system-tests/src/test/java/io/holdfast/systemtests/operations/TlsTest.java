@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster with TLS on its FIX ports and between its nodes. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -92,26 +94,48 @@ class TlsTest {
         runCommand(cluster, "close-day").assertExitCode(0);
     }
 
-    @Test
-    void exportsExpiryAndRefusesToStartOnExpiredCertificate() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"expired, -10d, expired at", "future, +2H, is not valid before"})
+    void exportsExpiryAndRefusesToStartOnInvalidCertificate(String name, String startDate, String expectedCause)
+            throws IOException {
         assertThat(cluster.readMetrics(NodeId.ofGateway(0)))
                 .containsPattern("expiry_timestamp_seconds.store=\"fix_tls\". [1-9]")
                 .containsPattern("expiry_timestamp_seconds.store=\"link_tls\". [1-9]")
                 .contains("holdfast_release{version=");
-        createTlsTable("expired", "-startdate", "-10d", "-validity", "9");
+        createTlsTable(name, "-startdate", startDate, "-validity", "9");
         cluster.writeFile(
-                "expired.toml",
-                Files.readString(cluster.getNodes().getClusterFile().path()).replace("fix_tls.p12", "expired.p12"));
+                name + ".toml",
+                Files.readString(cluster.getNodes().getClusterFile().path()).replace("fix_tls.p12", name + ".p12"));
 
         CommandRun run = CommandRun.runProcess(Launcher.createProcess(List.of(
                 "gateway",
                 "--id=0",
-                "--config=" + cluster.getDirectory().resolve("expired.toml"),
+                "--config=" + cluster.getDirectory().resolve(name + ".toml"),
                 "--data-dir=" + storeDirectory.resolve("data"))));
 
         assertThat(run.assertExitCode(CommandException.INVALID_INPUT))
-                .contains("expired.p12: its certificate expired at ");
+                .contains(name + ".p12: its certificate " + expectedCause);
         assertThat(storeDirectory.resolve("data")).doesNotExist();
+    }
+
+    @Test
+    void refusesGatewayStopAfterTheBackupsCertificateHasExpired() {
+        String settings = createTlsTable("expiring", "-startdate", "-1d+30S", "-validity", "1")
+                .replace("[expiring]", "[fix_tls]");
+        try (TestCluster expiringCluster = TestCluster.startCluster(1, 2, 2, settings)) {
+            TestCluster.waitUntil(
+                    "the certificate has expired",
+                    () -> expiringCluster
+                            .getNodes()
+                            .getStatus()
+                            .getNode(NodeId.ofGateway(0))
+                            .hasInvalidCertificate());
+
+            assertThat(runCommand(expiringCluster, "status").assertExitCode(0))
+                    .contains("its fix_tls certificate expired at");
+            assertThat(runCommand(expiringCluster, "can-stop", "gateway-1").assertExitCode(CommandException.REFUSED))
+                    .contains("accepts no Logon");
+        }
     }
 
     private static FixClient logOnWithTls(int brokerIndex) {
