@@ -4,7 +4,6 @@ import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
@@ -88,9 +87,7 @@ public final class HistoryReplicator {
         return new LinkHandler() {
             @Override
             public void onLinkOpened(Link link) {
-                if (link.getPeerMaxVersion() >= ClusterVersion.V4) {
-                    peers.add(new Peer(link, new HistorySender(history, clock, link), clock.getNanoTime()));
-                }
+                peers.add(new Peer(link, new HistorySender(history, clock, link), clock.getNanoTime()));
                 handler.onLinkOpened(link);
             }
 

@@ -2,7 +2,6 @@ package io.holdfast.gateway;
 
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.GatewayMembershipDecoder;
@@ -57,7 +56,7 @@ final class MembershipView {
 
     private void sendMembership(Link link) {
         DirectBuffer message = gateways.encodeMessage();
-        if (link.getPeerMaxVersion() >= ClusterVersion.V3 && !link.offer(message, 0, message.capacity())) {
+        if (!link.offer(message, 0, message.capacity())) {
             link.close("the send buffer is full");
         }
     }

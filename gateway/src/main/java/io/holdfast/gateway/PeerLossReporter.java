@@ -4,7 +4,6 @@ import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.LostGatewayEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.time.Duration;
@@ -39,9 +38,7 @@ final class PeerLossReporter implements LinkHandler {
     }
 
     void onMatcherLinkOpened(Link link) {
-        if (link.getPeerMaxVersion() >= ClusterVersion.V4) {
-            matcherLinks.put(link.getPeer(), link);
-        }
+        matcherLinks.put(link.getPeer(), link);
     }
 
     void sendDueReports(long nowNs) {

@@ -3,7 +3,6 @@ package io.holdfast.matcher;
 import io.holdfast.engine.Engine;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -39,7 +38,7 @@ final class MembershipPublisher {
     }
 
     private void sendMembership(Link link) {
-        if (changeCount > 0 && link.getPeerMaxVersion() >= ClusterVersion.V3) {
+        if (changeCount > 0) {
             DirectBuffer message = gateways.encodeMessage();
             if (!link.offer(message, 0, message.capacity())) {
                 link.close("the send buffer is full");

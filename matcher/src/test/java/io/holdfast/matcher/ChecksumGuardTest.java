@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A shift of the entries' timestamps stands for a release whose replay gives other reports. */
 class ChecksumGuardTest {
     private final InterceptedLog logs = new InterceptedLog();
-    private final TestCluster cluster = new TestCluster(null, logs, StorageSettings.DEFAULT, ClusterVersion.V2);
+    private final TestCluster cluster = new TestCluster(null, logs, StorageSettings.DEFAULT, ClusterVersion.V4);
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
     private final int epoch = gateway.logOn(0, 1);
     private final int leader = cluster.waitForLeader();
@@ -47,7 +47,7 @@ class ChecksumGuardTest {
         }
 
         // Both gateways were linked, so a serving leader would have activated the latest version.
-        cluster.maxClusterVersion = ClusterVersion.V2;
+        cluster.maxClusterVersion = ClusterVersion.V4;
         restartMatchers(0, 0, 1, 2);
         assertThat(countMatchersAfterTimeout()).isEqualTo(3);
         cluster.waitForLeader();

@@ -16,7 +16,7 @@ public final class ClusterVersion {
     public static final int V5 = 5;
 
     /** The lowest version under which this build links to a peer and serves clients. */
-    public static final int MIN_SERVED = V2;
+    public static final int MIN_SERVED = V4;
 
     public static final int LATEST = MessageHeaderEncoder.SCHEMA_VERSION;
 

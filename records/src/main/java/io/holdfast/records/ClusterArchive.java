@@ -11,7 +11,6 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -185,13 +184,6 @@ public final class ClusterArchive implements Archive {
         }
         if (matchers.isEmpty()) {
             throw new CommandException(CommandException.UNAVAILABLE, "no matcher has listed its archive: " + failure);
-        }
-        if (days.isEmpty()
-                && status.findLeader()
-                        .filter(leader -> leader.activeVersion() < ClusterVersion.V3)
-                        .isPresent()) {
-            throw new CommandException(
-                    CommandException.REFUSED, "the archive starts with cluster version 3, which is not yet active");
         }
         lastListing = new Listing(
                 List.copyOf(days.values()),

@@ -357,7 +357,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
 
     @Test
     void keepsTheClOrdIdsFromBeforeAnUpgrade() {
-        startVenue(ClusterVersion.V2);
+        startVenue(ClusterVersion.V4);
         extendChain(600);
         startOutage();
         refuseReplace("Y", "X");
@@ -380,7 +380,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
 
     @Test
     void loadsTheDaysEarlierOrdersOnceAnUpgradeIsActive() {
-        startVenue(ClusterVersion.V2);
+        startVenue(ClusterVersion.V4);
         assertResponse("G", "11=Y|41=X" + TERMS, "150=5");
         broker.disconnect();
         cluster.gateways.forEach(this::upgradeNode);

@@ -10,7 +10,6 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,15 +69,12 @@ class CopyHolderScenarioTest {
     }
 
     @Test
-    void keepsTheOrderOfCopiesThatArrivedBehindALaterOneUnderVersion3() {
-        cluster.members.forEach(member -> member.setMaxClusterVersion(ClusterVersion.V3));
+    void keepsTheOrderOfCopiesThatArrivedBehindALaterOneUnderVersion4() {
+        cluster.members.forEach(member -> member.setMaxClusterVersion(ClusterVersion.V4));
 
         logOnAtBackupWithUnorderedCopies();
 
-        List<String> outcomes = broker.listMessages("150=4");
-        assertThat(outcomes).hasSize(1);
-        String clOrdId = SessionVenue.getField(outcomes.getFirst(), 11);
-        KnownIssue.expectFailure("but was: \"LATER\"", () -> assertThat(clOrdId).isEqualTo("C"));
+        assertThat(broker.listMessages("150=4")).singleElement().asString().contains("|11=C|");
     }
 
     @Test

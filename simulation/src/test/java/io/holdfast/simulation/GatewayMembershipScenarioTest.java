@@ -36,12 +36,12 @@ class GatewayMembershipScenarioTest {
     }
 
     @Test
-    void retiresGatewayThatKeepsVersion3FromActivating() {
-        gateway.setMaxClusterVersion(ClusterVersion.V2);
+    void retiresGatewayThatKeepsTheLatestVersionFromActivating() {
+        gateway.setMaxClusterVersion(ClusterVersion.V4);
         startCluster();
         gateway.node.kill();
         simulator.runFor(SECOND_NS);
-        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.V2);
+        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.V4);
 
         setMembership(/* isRetired= */ true);
 

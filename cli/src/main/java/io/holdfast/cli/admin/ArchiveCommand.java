@@ -8,7 +8,6 @@ import io.holdfast.control.Polling;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.engine.archive.ArchiveFile;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.records.ClusterArchive;
 import io.holdfast.records.MoveTarget;
@@ -72,12 +71,6 @@ public final class ArchiveCommand {
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            if (client.queryLeader().activeVersion() < ClusterVersion.V4) {
-                // A matcher of an earlier release does not mark its archive directory.
-                throw new CommandException(
-                        CommandException.UNAVAILABLE,
-                        "archive move needs cluster version 4, which begins once every node runs this release");
-            }
             Membership membership = new Membership(file.config().matchers().size());
             ClusterArchive archive = new ClusterArchive(client);
             List<ArchiveFile> files = archive.waitForFiles(days -> selectDays(days).stream()

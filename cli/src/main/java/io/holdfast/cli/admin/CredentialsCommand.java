@@ -13,7 +13,6 @@ import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.link.Credential;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LoadedCredentialsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -187,7 +186,7 @@ public final class CredentialsCommand {
         }
 
         private static Optional<LoadedCredentialsDecoder> queryCredentials(OperatorClient client, NodeStatus node) {
-            if (node.maxVersion() < ClusterVersion.V3) {
+            if (node.state() == null) {
                 return Optional.empty();
             }
             return client

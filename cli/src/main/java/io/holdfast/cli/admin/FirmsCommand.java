@@ -26,7 +26,6 @@ public final class FirmsCommand {
     static final class ListFirms extends AdminCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            client.requireVersion3("the list of firms");
             output.printRows(
                     client.listFirms().stream().map(ListFirms::createRow).toList());
         }
@@ -55,7 +54,6 @@ public final class FirmsCommand {
         }
 
         void setBlocked(OperatorClient client, boolean isBlocked, String text) {
-            client.requireVersion3("the kill switch");
             client.commitCommand(
                     Requests.encodeSetFirmBlocked(getFirm(), isBlocked), "the change of the firm '" + firm + "'");
             output.printResult(text, new Row().addValue("firm", firm).addValue("blocked", isBlocked));
@@ -76,7 +74,6 @@ public final class FirmsCommand {
     static final class Purge extends FirmChange {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            client.requireVersion3("a purge");
             client.commitCommand(
                     Requests.encodePurgeFirmReports(getFirm()),
                     "the purge of '" + getFirm()

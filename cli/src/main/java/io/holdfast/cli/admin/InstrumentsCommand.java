@@ -99,9 +99,6 @@ public final class InstrumentsCommand {
                 long definedPrice = instrument.band().referencePrice();
                 OptionalLong activePrice = current.map(ListedInstrument::activeReferencePrice)
                         .orElse(definedPrice > 0 ? OptionalLong.of(definedPrice) : OptionalLong.empty());
-                if (instrument.needsVersion3()) {
-                    client.requireVersion3("a price band");
-                }
                 return new RowEditor.Edit(Requests.encodeDefinition(instrument::encodeCommand), () -> {
                     output.printResult(verb + " " + symbol + ".", createRow(instrument, activePrice));
                     if (FileStatus.isPresent(file.instrumentsPath())) {

@@ -14,7 +14,6 @@ import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Credential;
-import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -121,12 +120,7 @@ public final class MembershipCommands {
                     file.config().gateways().get(gateway.index()).toRetired();
             List<String> changedNames = new ArrayList<>();
             file.retireGateway(gateway.index(), () -> {
-                // Below cluster version 3 this is refused, but the leader then activates that version without the
-                // gateway.
-                if (!client.commitCommands(List.of(Requests.encodeSetGatewayMembership(gateway.index(), retired)))
-                        .contains(CommandOutcome.OK)) {
-                    commitMembership(client, gateway, retired);
-                }
+                commitMembership(client, gateway, retired);
                 if (!credentials.isEmpty()) {
                     file.keyFiles()
                             .writeCredentials(credentials.stream()
@@ -179,7 +173,6 @@ public final class MembershipCommands {
 
     private static void commitMembership(OperatorClient client, NodeId gateway, GatewayConfig addresses) {
         String description = (addresses.isRetired() ? "retiring " : "adding ") + gateway;
-        client.requireVersion3(description);
         client.commitCommand(Requests.encodeSetGatewayMembership(gateway.index(), addresses), description);
     }
 }

@@ -125,9 +125,7 @@ public final class MoveCommands {
             List<Move> moves = mover.listMoves(List.of(broker));
             if (!moves.stream().allMatch(Move::isPossible)) {
                 throw new CommandException(
-                        CommandException.REFUSED,
-                        gateway
-                                + " accepts no Logon, or the session's gateway runs an earlier release; nothing was changed");
+                        CommandException.REFUSED, gateway + " accepts no Logon; nothing was changed");
             }
             mover.startMoves(moves);
             BrokersFile.putBroker(file.getBrokersPath(), broker);

@@ -110,9 +110,6 @@ public final class SessionsCommand {
                 Row result,
                 Consumer<Path> sessionsUpdate,
                 Consumer<Path> brokersUpdate) {
-            if (session.needsVersion3()) {
-                client.requireVersion3("a setting of " + senderCompId);
-            }
             return new Edit(Requests.encodeDefinition(session::encodeCommand), () -> {
                 output.printResult(text, result.addValue("sender_comp_id", session.senderCompId()));
                 if (FileStatus.isPresent(file.getBrokersPath())) {

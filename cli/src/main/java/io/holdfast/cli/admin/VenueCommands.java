@@ -27,7 +27,6 @@ public final class VenueCommands {
     public static final class Resume extends AdminCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            client.requireVersion3("resume");
             client.commitCommand(Requests.encodeResumeTrading(), "the resumption");
             output.printResult(
                     "New orders are accepted within the trading hours.", new Row().addValue("resumed", true));

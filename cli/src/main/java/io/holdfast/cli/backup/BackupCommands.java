@@ -80,7 +80,6 @@ public final class BackupCommands {
                 NodeId namedMatcher = matcherName == null
                         ? null
                         : NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, matcherName);
-                client.requireVersion3("backup");
                 NodeId matcher = CurrentMatchers.selectMatcher(
                                 () -> namedMatcher == null
                                         ? client.queryMatchers()

@@ -17,7 +17,6 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.records.ClusterArchive;
 import io.holdfast.records.DirectoryArchive;
@@ -58,7 +57,6 @@ final class BackupDownload {
     private final SnapshotVerifier verifier;
     private final AlignedBuffer buffer = new AlignedBuffer();
     private final Map<FileExtent, String> checksums = new HashMap<>();
-    private boolean canRepair;
     private Instant dueTime = Instant.EPOCH;
 
     BackupDownload(OperatorClient client, NodeId matcher, Disk disk, long bytesPerSecond) {
@@ -75,7 +73,6 @@ final class BackupDownload {
         // The snapshot is taken later, so it needs none of the days that are removed here.
         List<ClusterArchive.Day> earlierDays = archive.listDaysOf(matcher);
         client.sendCommand(matcher, Requests.createStartBackup(), "the backup of " + matcher);
-        canRepair = client.queryNode(matcher).maxVersion() >= ClusterVersion.V4;
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
         for (FileExtent extent : snapshot.extents()) {
@@ -193,8 +190,8 @@ final class BackupDownload {
     }
 
     private void verifyExtent(Snapshot snapshot, FileExtent extent, Path directory) {
-        LongPredicate hidesRecord = offset ->
-                canRepair && querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.NOT_FOUND;
+        LongPredicate hidesRecord =
+                offset -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.NOT_FOUND;
         Set<Long> repairedOffsets = new HashSet<>();
         MutableBoolean isDamaged = new MutableBoolean();
         try {
@@ -228,9 +225,6 @@ final class BackupDownload {
 
     /** Returns whether the matcher has restored all that it can of the slice at {@code offset}. */
     private boolean tryRepairSlice(FileExtent extent, long offset) {
-        if (!canRepair) {
-            return false;
-        }
         querySlice(extent, offset, /* startsRepair= */ true);
         return Polling.waitUntil(
                 () -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.CONFLICT, REPAIR_TIMEOUT);

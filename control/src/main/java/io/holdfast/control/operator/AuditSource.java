@@ -3,7 +3,6 @@ package io.holdfast.control.operator;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.engine.session.TrailAmendments;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -49,11 +48,8 @@ public final class AuditSource {
                 .map(SessionInfo::decodeMessage);
     }
 
-    /** Returns every ArchivedSession, or none from a matcher that does not serve them. */
+    /** Returns every ArchivedSession. */
     public List<? extends DirectBuffer> listArchivedSessions() {
-        if (matcher.maxVersion() < ClusterVersion.V4) {
-            return List.of();
-        }
         ExpandableArrayBuffer items = new ExpandableArrayBuffer();
         int length = 0;
         DirectBuffer page;
@@ -66,26 +62,20 @@ public final class AuditSource {
     }
 
     public Stream<DirectBuffer> listFailoverDelays() {
-        return matcher.maxVersion() < ClusterVersion.V3
-                ? Stream.empty()
-                : streamItems(Requests::createListFailoverDelays);
+        return streamItems(Requests::createListFailoverDelays);
     }
 
     public List<ClosedDayInfoDecoder> listClosedDays() {
-        return matcher.maxVersion() < ClusterVersion.V3
-                ? List.of()
-                : client.listClosedDays(matcher.node())
-                        .map(item -> new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()))
-                        .toList();
+        return client.listClosedDays(matcher.node())
+                .map(item -> new ClosedDayInfoDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()))
+                .toList();
     }
 
     /** Returns the session's LateRuns and UnsentRanges. */
     public Stream<DirectBuffer> listAmendments(int sessionId) {
-        return matcher.maxVersion() < ClusterVersion.V4
-                ? Stream.empty()
-                : streamItems(cursor -> Requests.createListNumberedMessages(
-                                sessionId, Math.max(cursor, TrailAmendments.FIRST_CURSOR)))
-                        .map(item -> StoredMessage.decodeResendItem(item).body());
+        return streamItems(cursor ->
+                        Requests.createListNumberedMessages(sessionId, Math.max(cursor, TrailAmendments.FIRST_CURSOR)))
+                .map(item -> StoredMessage.decodeResendItem(item).body());
     }
 
     public SessionHistory openHistory(int sessionId) {

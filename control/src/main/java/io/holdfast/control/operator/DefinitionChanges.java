@@ -92,10 +92,7 @@ public record DefinitionChanges(
                 }
             }
         }
-        if (config.hasVersion3Definition()) {
-            client.requireVersion3("a setting in the configuration");
-            rows.addAll(findControlChanges(client, config.controls()));
-        }
+        rows.addAll(findControlChanges(client, config.controls()));
         return new DefinitionChanges(
                 rows,
                 committedSessions.values().stream()

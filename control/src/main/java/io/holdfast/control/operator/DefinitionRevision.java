@@ -2,7 +2,6 @@ package io.holdfast.control.operator;
 
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.RevisionFile;
-import io.holdfast.protocol.ClusterVersion;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -57,11 +56,9 @@ public record DefinitionRevision(NodeStatus leader, Path filePath, long fileRevi
         }
     }
 
-    /** Records that the files include every change through {@code revision}. Earlier cluster versions count none. */
+    /** Records that the files include every change through {@code revision}. */
     void saveFileRevision(long revision) {
-        if (leader.activeVersion() >= ClusterVersion.V4
-                && revision > fileRevision
-                && Files.isWritable(filePath.resolveSibling(""))) {
+        if (revision > fileRevision && Files.isWritable(filePath.resolveSibling(""))) {
             RevisionFile.writeRevision(filePath, revision);
         }
     }

@@ -5,7 +5,6 @@ import io.holdfast.admin.HistoryEvent;
 import io.holdfast.admin.HistoryFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +38,7 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
         for (NodeId node : streamNodes().toList()) {
             try {
                 streamEvents(node, topic.getOwnFile()).forEach(events::add);
-                if (status.getNode(node).isMatcher() && status.getNode(node).maxVersion() >= ClusterVersion.V4) {
+                if (status.getNode(node).isMatcher()) {
                     streamEvents(node, topic.getCopyFile()).forEach(events::add);
                 }
             } catch (CommandException e) {
@@ -55,9 +54,7 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
     }
 
     private Stream<NodeId> streamNodes() {
-        return status.nodes().stream()
-                .filter(node -> node.maxVersion() >= ClusterVersion.V3)
-                .map(NodeStatus::node);
+        return status.nodes().stream().filter(node -> node.state() != null).map(NodeStatus::node);
     }
 
     private static List<HistoryEvent> parsePage(DirectBuffer page) {

@@ -93,8 +93,9 @@ public final class OperatorClient implements AutoCloseable {
         return queryLeader().node();
     }
 
+    /** A leader takes no command until it has activated a served cluster version. */
     public NodeStatus queryLeader() {
-        return waitForLeader(_ -> true, "no leader was found");
+        return waitForLeader(leader -> leader.activeVersion() >= ClusterVersion.MIN_SERVED, "no leader was found");
     }
 
     /** Passes the leader to {@code action}, and repeats that while a request of it is not served. It must be idempotent. */
@@ -212,7 +213,6 @@ public final class OperatorClient implements AutoCloseable {
                 .toList();
     }
 
-    /** Requires cluster version 3, as {@link #findCalendar} does. */
     public List<FirmInfo> listFirms() {
         return streamControls(FirmInfoDecoder.TEMPLATE_ID)
                 .map(FirmInfo::decodeMessage)
@@ -223,14 +223,6 @@ public final class OperatorClient implements AutoCloseable {
         return streamControls(DefineCalendarDecoder.TEMPLATE_ID)
                 .map(item -> TradingCalendar.decodeMessage(item, 0))
                 .findFirst();
-    }
-
-    /** Throws while a rolling upgrade keeps the cluster on rules that lack {@code feature}. */
-    public void requireVersion3(String feature) {
-        findLeader();
-        waitForLeader(
-                leader -> leader.activeVersion() >= ClusterVersion.V3,
-                feature + " needs cluster version 3, which begins once every node runs this release");
     }
 
     /** Returns the ClosedDayInfo items of {@code matcher}. */

@@ -6,7 +6,6 @@ import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Polling;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,12 +87,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
         return primaries;
     }
 
-    /** Does nothing during an upgrade, because a gateway of an earlier release would close the link. */
     private void preloadSessions(List<Move> moves) {
-        if (client.queryMatchers().nodes().stream()
-                .noneMatch(matcher -> matcher.activeVersion() >= ClusterVersion.V3)) {
-            return;
-        }
         List<Move> pendingMoves = new ArrayList<>(moves);
         Polling.waitUntil(
                 () -> {
@@ -116,7 +110,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
                         name,
                         session.owner(),
                         target,
-                        status.getNode(target).acceptsLogons() && supportsMoves(status, session.owner())));
+                        status.getNode(target).acceptsLogons()));
             }
         }
         return moves;
@@ -129,10 +123,5 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
         if (outcome != CommandOutcome.NOT_FOUND) {
             OperatorClient.checkOutcome(outcome, "the move of " + move.senderCompId());
         }
-    }
-
-    private static boolean supportsMoves(ClusterStatus status, NodeId gateway) {
-        return status.nodes().stream()
-                .anyMatch(node -> node.node().equals(gateway) && node.maxVersion() >= ClusterVersion.V3);
     }
 }

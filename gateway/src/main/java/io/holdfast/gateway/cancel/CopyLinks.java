@@ -13,7 +13,6 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.MessageLayout;
 import io.holdfast.protocol.Messages;
@@ -121,10 +120,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
             records.passDamage();
         }
         // A query would make the holders forward the requests that this gateway is submitting itself.
-        if (poller.mayHaveEarlierCopies()
-                && hasLeader()
-                && client.getActiveVersion() >= ClusterVersion.V4
-                && !hasUncommittedRequests()) {
+        if (poller.mayHaveEarlierCopies() && hasLeader() && !hasUncommittedRequests()) {
             poller.pollForLostPredecessors(nowNs);
         }
     }

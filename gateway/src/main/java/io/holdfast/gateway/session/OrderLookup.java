@@ -1,7 +1,6 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.cluster.Fetch;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
@@ -66,9 +65,7 @@ final class OrderLookup implements Fetch {
     public boolean onReply(DirectBuffer buffer, int offset) {
         OpenOrdersDecoder reply =
                 new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-        isAnswered = reply.status() == FetchStatus.OK
-                && reply.actingVersion() >= ClusterVersion.V4
-                && reply.lastReportIndex() == outbound.getReportIndex();
+        isAnswered = reply.status() == FetchStatus.OK && reply.lastReportIndex() == outbound.getReportIndex();
         if (isAnswered) {
             UnsafeBuffer orders = new UnsafeBuffer();
             reply.wrapOrders(orders);

@@ -1,7 +1,6 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.cluster.ClusterClient;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.LinkedHashMap;
@@ -39,8 +38,7 @@ public final class Preloader {
     /** Starts or prolongs the preload of a session. Returns false while the operator should wait for it. */
     public boolean requestPreload(int sessionId) {
         // Without storage, a refused replace is committed after its reject, and could be missed unnoticed.
-        if (client.getActiveVersion() < ClusterVersion.V3
-                || directory.findEntry(sessionId) == null
+        if (directory.findEntry(sessionId) == null
                 || directory.findActive(sessionId) != null
                 || directory.getLimits().isRestricted(sessionId, clock.getNowNs())) {
             return true;

@@ -68,18 +68,6 @@ class ClusterClientTest {
     }
 
     @Test
-    void resubmitsToAMatcherOfVersion2OnlyOnceItLeads() {
-        fixture.matchers.get(1).restartWithVersion(ClusterVersion.V2);
-        fixture.runFor(200);
-        ScriptedMatcher candidate = startCampaignWithOrderInDoubt();
-
-        candidate.setState(NodeState.LEADER, 2);
-        fixture.runFor(20);
-
-        assertThat(listCommittedClOrdIds()).containsExactly("X");
-    }
-
-    @Test
     void resubmitsAgainToACandidateThatWinsAfterItsElectionTimedOut() {
         ScriptedMatcher candidate = startCampaignWithOrderInDoubt();
 

@@ -125,6 +125,7 @@ class JournalFaultsTest {
 
     @Test
     void startsOnAFullDiskWithoutAJournal() {
+        fixture.loseMajority();
         restartGateway(() -> {
             disk.removeFiles(JournalFile.PATH);
             disk.setFull(true);

@@ -9,7 +9,6 @@ import io.holdfast.engine.session.SessionListener;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.matcher.replica.Replica;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -39,17 +38,11 @@ final class CopyCommitter {
     private static final int BATCH_HEADER_LENGTH =
             HEADER_LENGTH + RequestBatchEncoder.BLOCK_LENGTH + RequestBatchEncoder.requestsHeaderLength();
 
-    /** Before cluster version 4 no holder can defer a copy, so one overtakes its predecessor once their gateway is silent for this long. */
-    private static final long OWNER_TIMEOUT_NS = 10_000_000_000L;
-
     /**
      * A copy overtakes its predecessor while its session's Logon waits, once their gateway is silent for this long.
      * It also counts from the last commit in any node's first pass over that gateway's copies.
      */
     private static final long HANDOVER_TIMEOUT_NS = 400_000_000L;
-
-    /** A waiting Logon repeats its query every 10 ms. */
-    private static final long QUERY_TIMEOUT_NS = 150_000_000L;
 
     /** A holder that has further copies sends them within this time of a reply. */
     private static final long FORWARD_TIMEOUT_NS = 50_000_000L;
@@ -69,7 +62,6 @@ final class CopyCommitter {
 
     // By gateway.
     private final Long2LongHashMap busyTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
-    private final Long2LongHashMap queryTimesNs = new Long2LongHashMap(Long.MIN_VALUE);
 
     private long leaderSinceNs;
     private long iterationNs;
@@ -204,9 +196,7 @@ final class CopyCommitter {
         return !pendingReplies.isEmpty() || replyNs > iterationNs - FORWARD_TIMEOUT_NS;
     }
 
-    /** Takes note that a Logon or a damaged journal waits for the copies of the query's gateway. */
     void onProgressQueried(QueryHeldProgressDecoder query) {
-        queryTimesNs.put(query.gatewayIndex(), iterationNs);
         if (query.areAllCopiesForwarded() == Flag.TRUE) {
             lossDetector.onAllCopiesForwarded(query.gatewayIndex(), iterationNs);
         }
@@ -237,14 +227,11 @@ final class CopyCommitter {
                 && lossDetector.recordCopy(gatewayIndex, order, progressNs, previousPassAgeNs, iterationNs)) {
             return Action.PROPOSE;
         }
-        if (!(isLogonWaiting && hasPassedWithoutProgress) && engine.getActiveVersion() >= ClusterVersion.V4) {
+        if (!(isLogonWaiting && hasPassedWithoutProgress)) {
             return Action.DEFER;
         }
         long idleNs = iterationNs - Math.max(leaderSinceNs, busyTimesNs.get(gatewayIndex));
-        boolean mayOvertake = isLogonWaiting
-                || silenceNs >= OWNER_TIMEOUT_NS
-                || queryTimesNs.get(gatewayIndex) > iterationNs - QUERY_TIMEOUT_NS;
-        return mayOvertake && idleNs >= HANDOVER_TIMEOUT_NS ? Action.PROPOSE : Action.RETRY;
+        return idleNs >= HANDOVER_TIMEOUT_NS ? Action.PROPOSE : Action.RETRY;
     }
 
     /** A copy's gateway is cut off or down, and would miss an unstored outcome. {@code batchOffset} is that of the order's block. */

@@ -5,10 +5,8 @@ import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.DayCloser;
 import io.holdfast.engine.Engine;
 import io.holdfast.platform.Clock;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +18,18 @@ final class CloseSchedule {
     private final @Nullable TradingDay tradingDay;
     private final long fingerprint;
     private final Engine engine;
-    private final IntSupplier commonVersion;
     private final LongSupplier agreedTimeNs;
     private final Clock clock;
     private final long processStartNs;
     private long dayStartNs = Long.MIN_VALUE;
     private long dayEndNs = DayCloser.NEVER;
 
-    CloseSchedule(
-            @Nullable TradingDay tradingDay,
-            Engine engine,
-            IntSupplier commonVersion,
-            LongSupplier agreedTimeNs,
-            Clock clock) {
+    CloseSchedule(@Nullable TradingDay tradingDay, Engine engine, LongSupplier agreedTimeNs, Clock clock) {
         this.clock = clock;
         this.processStartNs = clock.getNanoTime();
         this.tradingDay = tradingDay;
         this.fingerprint = tradingDay == null ? 0 : tradingDay.getFingerprint();
         this.engine = engine;
-        this.commonVersion = commonVersion;
         this.agreedTimeNs = agreedTimeNs;
     }
 
@@ -49,9 +40,7 @@ final class CloseSchedule {
             dayStartNs = closer.getLastCloseTimeNs();
             dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
         }
-        // The common version counts, so that the anchors share an entry with its activation.
-        boolean needsAnchors = Math.max(engine.getActiveVersion(), commonVersion.getAsInt()) >= ClusterVersion.V3;
-        return hasCommittedFingerprint() && (!needsAnchors || closer.getNextCloseTimeNs() == dayEndNs);
+        return hasCommittedFingerprint() && closer.getNextCloseTimeNs() == dayEndNs;
     }
 
     /**

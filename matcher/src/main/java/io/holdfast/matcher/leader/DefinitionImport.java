@@ -3,7 +3,6 @@ package io.holdfast.matcher.leader;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.engine.Engine;
 import io.holdfast.matcher.replica.Proposer;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.TickEncoder;
@@ -32,7 +31,6 @@ final class DefinitionImport implements LeaderTask {
     private final CloseSchedule schedule;
     private final BooleanSupplier mayCauseReports;
     private final long reportRetentionNs;
-    private final boolean hasVersion3Definition;
     private final List<ToIntBiFunction<MutableDirectBuffer, Integer>> rowEncoders = new ArrayList<>();
     private int nextRowIndex;
     private long nextTickNs;
@@ -46,7 +44,6 @@ final class DefinitionImport implements LeaderTask {
         this.mayCauseReports = mayCauseReports;
         this.schedule = schedule;
         this.config = config;
-        hasVersion3Definition = config.hasVersion3Definition();
         this.engine = engine;
         writer = new CommandWriter(proposer);
         reportRetentionNs = config.matcherSettings().storage().reportRetention().toNanos();
@@ -67,7 +64,7 @@ final class DefinitionImport implements LeaderTask {
 
     @Override
     public void pollTask(long nowNs) {
-        if (isVenueCurrent() || writer.isCommandInFlight() || engine.getActiveVersion() < getRequiredVersion()) {
+        if (isVenueCurrent() || writer.isCommandInFlight()) {
             return;
         }
         int rowCount = rowEncoders.size();
@@ -89,13 +86,6 @@ final class DefinitionImport implements LeaderTask {
                 writer.submitFixedCommand(DefineVenueEncoder.BLOCK_LENGTH);
             }
         }
-    }
-
-    /** Returns the cluster version without which a new cluster would open with some of its controls missing. */
-    int getRequiredVersion() {
-        return hasVersion3Definition && !engine.getVenue().isVenueDefined()
-                ? ClusterVersion.V3
-                : ClusterVersion.MIN_SERVED;
     }
 
     private boolean isVenueCurrent() {

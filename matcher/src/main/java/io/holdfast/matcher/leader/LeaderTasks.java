@@ -42,10 +42,9 @@ public final class LeaderTasks {
                 config,
                 engine,
                 proposer,
-                new CloseSchedule(tradingDay, engine, commonVersion, agreedTimeNs, environment.getClock()),
+                new CloseSchedule(tradingDay, engine, agreedTimeNs, environment.getClock()),
                 mayCauseReports);
-        activator = new VersionActivator(
-                engine, proposer, () -> Math.max(commonVersion.getAsInt(), definitions.getRequiredVersion()));
+        activator = new VersionActivator(engine, proposer, commonVersion);
         // The publisher needs an empty entry, so it goes first.
         tasks.add(new ChecksumPublisher(engine, proposer));
         tasks.add(activator);

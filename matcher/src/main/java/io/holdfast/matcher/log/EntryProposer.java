@@ -67,7 +67,6 @@ final class EntryProposer implements EngineProxy.Listener {
     private long flowWindowIndex;
     private long flowWindowBytes;
     private long previousFlowWindowBytes;
-    private boolean mayCompress;
     private boolean wasRefused;
     private long nextEntryNs = Long.MIN_VALUE;
 
@@ -121,7 +120,6 @@ final class EntryProposer implements EngineProxy.Listener {
 
     /** Returns the count of entries proposed. */
     int proposeEntries(boolean isVersionServed, int activeVersion, long nowNs) {
-        mayCompress = activeVersion >= ClusterVersion.V3;
         advanceFlowWindow(nowNs);
         removeAppliedEntries(nowNs);
         int entryCount = 0;
@@ -200,7 +198,7 @@ final class EntryProposer implements EngineProxy.Listener {
 
     /** A backlog drains at the bandwidth of one link to a follower. A retry is not compressed, because it may be in vain. */
     private boolean appendToLog(DirectBuffer buffer, int offset, int length) {
-        if (mayCompress && !wasRefused && length >= MIN_COMPRESSED_LENGTH && isBandwidthBound()) {
+        if (!wasRefused && length >= MIN_COMPRESSED_LENGTH && isBandwidthBound()) {
             DirectBuffer entry = codec.compressEntry(buffer, offset, length);
             return log.propose(entry, 0, entry.capacity());
         }

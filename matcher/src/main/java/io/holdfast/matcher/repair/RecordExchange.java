@@ -9,7 +9,6 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchRecordsDecoder;
 import io.holdfast.protocol.sbe.FetchRecordsEncoder;
@@ -132,10 +131,8 @@ public final class RecordExchange implements LinkHandler {
         }
         boolean isResponseExpected = false;
         for (Peer peer : connectedPeers.values()) {
-            // A stalled engine drops messages. An earlier release closes the link at a repeated request.
-            if (peer.pendingRound != null
-                    && nowNs - peer.pendingRound.deadlineNs >= ROUND_TIMEOUT_NS
-                    && peer.link.getPeerMaxVersion() >= ClusterVersion.V4) {
+            // A stalled engine drops messages.
+            if (peer.pendingRound != null && nowNs - peer.pendingRound.deadlineNs >= ROUND_TIMEOUT_NS) {
                 peer.pendingRound = null;
             }
             if (peer.pendingRound == null && !round.askedMembers.get(peer.index)) {

@@ -21,7 +21,7 @@ class EntryProposerTest {
     private final Map<Long, Long> indexesByEntryNumber = new HashMap<>();
     private long nowNs;
     private int releasedBytes;
-    private int activeVersion = ClusterVersion.V2;
+    private int activeVersion = ClusterVersion.V4;
     private final EntryProposer proposer = new EntryProposer(
             log.toLog(),
             new ClockStepDetector(() -> nowNs, () -> nowNs),
@@ -35,7 +35,8 @@ class EntryProposerTest {
         proposer.onRoleChanged(Role.LEADER);
         addCommands(200);
         proposeAll();
-        assertThat(log.entryLengths).hasSize(20).containsOnly(10 * ITEM_LENGTH);
+        assertThat(log.entryLengths).hasSize(20);
+        assertThat(releasedBytes).isEqualTo(200 * ITEM_LENGTH);
 
         log.commitIndex = 20;
         addCommands(1);
@@ -51,7 +52,6 @@ class EntryProposerTest {
 
     @Test
     void compressesTheEntriesBehindABacklog() {
-        activeVersion = ClusterVersion.V3;
         proposer.onRoleChanged(Role.LEADER);
         addCommands(200);
         proposeAll();
@@ -64,7 +64,6 @@ class EntryProposerTest {
 
     @Test
     void compressesAHighFlowFromItsSecondWindowUntilItEnds() {
-        activeVersion = ClusterVersion.V3;
         proposer.onRoleChanged(Role.LEADER);
 
         proposeFlow(100, 2_000_000);
