@@ -3,6 +3,7 @@ package io.holdfast.config;
 import com.sun.management.OperatingSystemMXBean;
 import io.holdfast.platform.Disk;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 
 /** Divides a host's memory and disk among its matchers, unless {@code settings} have a budget. */
 public record HostShare(int matcherCount, int gatewayCount, StorageSettings settings) {
@@ -16,7 +17,7 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
     /** A matcher's heap, recent reports, log cache and snapshot buffers. */
     private static final long MATCHER_OVERHEAD_BYTES = 1536 * MIB;
 
-    /** Ten days of the venue's peak size. The state reaches it before any of its tables runs out of handles. */
+    /** Ten days of the venue's peak size. */
     private static final long MAX_DERIVED_MEMORY_BYTES = 16_384 * MIB;
 
     /** Counts the nodes that cluster.toml puts on the host of a matcher. */
@@ -33,9 +34,11 @@ public record HostShare(int matcherCount, int gatewayCount, StorageSettings sett
                 config.matcherSettings().storage());
     }
 
-    /** Returns the limit of this process's cgroup, or the machine's physical memory. */
+    /** Returns the machine's physical memory, or a lower limit of this process's cgroup or one of its ancestors. */
     public static long detectMemoryBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.min(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+                CgroupMemoryLimit.readLimitBytes(Path.of("/proc/self")));
     }
 
     /** Returns the memory for one matcher's replicated state. */

@@ -140,6 +140,12 @@ public final class VenueQueries {
         return getState().memory.getUsedBytes();
     }
 
+    /** Returns by how much the used state can grow before one of its tables may run out of handles. */
+    public long getMaxStateGrowthBytes() {
+        getState().flushStages();
+        return getState().memory.getMaxGrowthBytes();
+    }
+
     /** Returns about how many bytes of routing and regulatory fields the open orders have. */
     public long estimateOpenAttributeBytes() {
         return getState().matching.estimateOpenAttributeBytes();

@@ -1,6 +1,6 @@
 package io.holdfast.loadgen;
 
-import com.sun.management.OperatingSystemMXBean;
+import io.holdfast.config.HostShare;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
@@ -15,7 +15,6 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.EventLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -191,8 +190,7 @@ public final class LoadRun implements AutoCloseable {
     }
 
     private static void checkMemory(long recordBytes) {
-        long totalBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long totalBytes = HostShare.detectMemoryBytes();
         if (recordBytes > totalBytes * MAX_RECORD_MEMORY_SHARE) {
             throw new IllegalArgumentException(
                     "the record needs %d MiB of this machine's %d MiB; lower the rate or the duration"

@@ -158,10 +158,9 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
                 .sum();
     }
 
-    /** Returns what counts against a matcher's disk budget. */
-    final long getDiskUsageBytes() {
-        return findMetrics("budget_used_bytes").stream()
-                .filter(metric -> metric.getDescriptor().labels().containsValue("disk"))
+    final long getGauge(String name, String labelValue) {
+        return findMetrics(name).stream()
+                .filter(metric -> metric.getDescriptor().labels().containsValue(labelValue))
                 .mapToLong(metric -> ((Metrics.Gauge) metric).getValue())
                 .sum();
     }

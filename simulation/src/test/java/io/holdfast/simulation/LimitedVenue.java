@@ -163,7 +163,7 @@ final class LimitedVenue {
     }
 
     long getLeaderDiskUsageBytes() {
-        return cluster.findLeader().orElseThrow().getDiskUsageBytes();
+        return cluster.findLeader().orElseThrow().getGauge("budget_used_bytes", "disk");
     }
 
     long getLeaderGauge(String name) {

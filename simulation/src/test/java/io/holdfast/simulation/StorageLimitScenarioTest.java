@@ -403,6 +403,14 @@ class StorageLimitScenarioTest {
     }
 
     @Test
+    void lowersAMemoryBudgetToWhatTheHandlesOfTheClOrdIdsCanAddress() {
+        LimitedVenue large = new LimitedVenue(64L << 30, 0, SessionLimits.NONE);
+
+        assertThat(large.cluster.findLeader().orElseThrow().getGauge("budget_bytes", "memory"))
+                .isBetween(16L << 30, 17L << 30);
+    }
+
+    @Test
     void restrictsTheFirmWhoseReplacesFillTheMemory() {
         LimitedVenue small = new LimitedVenue(24 << 20, 0, SessionLimits.NONE);
         ScriptedBroker replacing = small.logOn(0);

@@ -33,7 +33,7 @@ final class StorageSchedule {
         }
         long loadNs = simulation.load.duration().toNanos();
         long endNs = simulator.getNowNs() + random.nextLong(loadNs / 2, loadNs);
-        long usageBytes = simulation.cluster.matchers.getFirst().getDiskUsageBytes();
+        long usageBytes = simulation.cluster.matchers.getFirst().getGauge("budget_used_bytes", "disk");
         long budgetBytes = (long) (usageBytes / random.nextDouble(0.8, 1));
         simulator.schedule(random.nextLong(loadNs / 4), () -> limitBudgets(budgetBytes, endNs));
         simulation.report.addCount("storage shortages", 1);

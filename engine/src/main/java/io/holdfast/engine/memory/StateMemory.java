@@ -16,6 +16,7 @@ public final class StateMemory {
 
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
     private final List<LongSupplier> freeByteSources = new ArrayList<>();
+    private final List<LongSupplier> growthLimitSources = new ArrayList<>();
     private @Nullable StateMemory cacheMemory;
 
     public StateMemory(ChunkAllocator allocator) {
@@ -48,6 +49,19 @@ public final class StateMemory {
     /** Registers a pool's count of allocated bytes that it can reuse. */
     public void addFreeByteSource(LongSupplier source) {
         freeByteSources.add(source);
+    }
+
+    /** {@code source} returns by how many bytes a table can grow before it runs out of 31-bit handles. */
+    public void addGrowthLimitSource(LongSupplier source) {
+        growthLimitSources.add(source);
+    }
+
+    /** Returns by how many bytes the state can grow, whichever of its tables takes them. */
+    public long getMaxGrowthBytes() {
+        return growthLimitSources.stream()
+                .mapToLong(LongSupplier::getAsLong)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public long getAllocatedBytes() {

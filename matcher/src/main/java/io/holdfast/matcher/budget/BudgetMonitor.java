@@ -62,6 +62,9 @@ public final class BudgetMonitor {
     private long nextSampleNs = Long.MIN_VALUE;
     private long lastPollNs;
 
+    /** At this size a table may run out of handles, and the engine would then refuse cancels too. */
+    private long maxStateBytes = Long.MAX_VALUE;
+
     /** {@code gateways} sends each linked gateway the message for its index. */
     public BudgetMonitor(
             ClusterConfig config,
@@ -87,7 +90,8 @@ public final class BudgetMonitor {
         diskProbe = new DiskBudgetProbe(
                 environment,
                 share,
-                diskBytes -> members.publishOwnBudget(new StorageSize(memoryBudgetBytes, diskBytes)));
+                diskBytes -> members.publishOwnBudget(
+                        new StorageSize(Math.min(memoryBudgetBytes, maxStateBytes), diskBytes)));
     }
 
     /** Returns the handler of the peers' MatcherBudget messages. */
@@ -141,6 +145,7 @@ public final class BudgetMonitor {
     /** Returns false if it must be repeated at once. */
     private boolean sampleUsage(long nowNs) {
         StorageDemand demand = measureDemand();
+        maxStateBytes = demand.stateBytes() + engine.getVenue().getMaxStateGrowthBytes();
         StorageSize budget = members.findMajorityBudget(demand.estimateMaxSize());
         StorageSize required = demand.estimateRequiredSize();
         usage = demand.estimateUsage(budget);

@@ -13,10 +13,12 @@ public class RecordPool extends RecordTable {
     private static final int NEXT_FREE = 0;
 
     /** {@code recordSize} is at least 16. */
-    @SuppressWarnings("this-escape") // The memory only keeps the supplier, which calls a final method.
+    @SuppressWarnings("this-escape") // The memory only keeps the suppliers, which call final methods.
     public RecordPool(StateMemory memory, String name, int recordSize) {
         super(memory, name, recordSize);
         memory.addFreeByteSource(() -> (long) getInt(HEADER, FREE_COUNT) * recordSize);
+        memory.addGrowthLimitSource(
+                () -> ((long) Integer.MAX_VALUE - getHighestRecord() + getInt(HEADER, FREE_COUNT)) * recordSize);
     }
 
     /** Returns the positive handle of a zeroed record. */

@@ -32,6 +32,8 @@ public final class TextPool extends RecordTable {
     public TextPool(StateMemory memory, String name) {
         super(memory, name, Long.BYTES);
         memory.addFreeByteSource(() -> (long) getInt(0, FREE_WORD_COUNT) * Long.BYTES);
+        // A free text does not count, because it serves only one of its own size.
+        memory.addGrowthLimitSource(() -> Math.max(0L, MAX_ALLOCATED_WORDS - getInt(0, 0)) * Long.BYTES);
     }
 
     /** Tells whether no text was ever added. */
