@@ -17,3 +17,10 @@ with reports, and its sessions logged out with the cause."
 | Three tests of `FloodTranscriptTest` and two of `SessionAdmissionTest` | The reserves and the unstored answers | Deleted with that code. `requestsAStoredAnswerForEveryRequestOfARestrictedSession` replaces them. |
 | `RecordingChecker`, `InjectedVenueEvents` | No seed reached a budget | From a matcher's first logged suspension on, cancels without a request, lost connections and late responses are excused. A gap-filled answer is not. |
 | The reproduction `outage_lifts_storage_restriction` | It waits for the responses to 400,000 requests, which take more than the budget of 200 MiB | A copy also accepts the Logout for the storage limit. Its check of the other firm is unchanged. |
+
+The commit "Answer a drop copy's status request with the orders that it copies" changes two more, for "150=I with the order's current 39, 14 and 151":
+
+| test | before | after |
+| --- | --- | --- |
+| `DropCopyStatusScenarioTest.rejectsAnOrderStatusRequest` | Expected to fail until the request gets 380=3 | The request gets the order's state |
+| `MatchingFixture.onReport` | Only a mass status report may name another session than its recipient | A status answer may too |

@@ -75,6 +75,11 @@ final class ReportRouter implements ReportSink {
     }
 
     @Override
+    public boolean isVenueDropCopy(int sessionId) {
+        return directory.getVenueDropCopies().containsInt(sessionId);
+    }
+
+    @Override
     public long countRetainedReports(int sessionId) {
         return streams.countReports(sessionId);
     }

@@ -17,6 +17,9 @@ public final class AttributeFormat {
     /** The tag of an empty last entry, which records that regulatory fields were omitted. It is that of CheckSum. */
     public static final int TRUNCATION_TAG = 10;
 
+    /** Marks the routing fields of a report on another session's order as those of the drop copy's own request. It has no value. */
+    public static final int REQUESTER_ROUTING_TAG = 9;
+
     public static final int MAX_VALUE_LENGTH = 0xFF;
     public static final int MAX_ROUTING_LENGTH = 240;
 

@@ -113,6 +113,17 @@ final class MassStatusSweeper {
             // The order at which the job was queued may have been freed since.
             moveToSession(sessionId, job, sessionId);
         }
+        return hasCredit(sessionId);
+    }
+
+    /** Charges other work of the session to the same credit. Returns false, and charges nothing, if it has none. */
+    boolean tryChargeSteps(int sessionId, int stepCount) {
+        boolean hasCredit = hasCredit(sessionId);
+        chargeSteps(sessionId, hasCredit ? stepCount : 0);
+        return hasCredit;
+    }
+
+    private boolean hasCredit(int sessionId) {
         long reportCount =
                 BURST_REPORT_COUNT + (long) BURST_REPORTS_PER_ORDER * state.sessionOrders.getOrderCount(sessionId);
         return credits.getCredit(sessionId, reportCount * (1 + STEPS_PER_REPORT), reports.getTimestamp()) > 0;

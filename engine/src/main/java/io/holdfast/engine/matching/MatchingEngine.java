@@ -86,7 +86,16 @@ public final class MatchingEngine {
         ClOrdIdResolver resolver = state.createResolver(closer::applyBarriers);
         ClOrdIdRecorder recorder = state.createRecorder(resolver);
         commands = new OrderCommands(state, resolver, recorder, validator, closer, matcher, sweeps, reports);
-        handler = new RequestHandler(state, resolver, recorder, commands, validator, sweeps, statusPublisher, reports);
+        handler = new RequestHandler(
+                state,
+                resolver,
+                recorder,
+                commands,
+                validator,
+                sweeps,
+                statusPublisher,
+                new DropCopyStatus(state, resolver, sweeps, reports, sink::isVenueDropCopy),
+                reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
         feedSessions = new FeedSessions(
                 state.bookEvents,

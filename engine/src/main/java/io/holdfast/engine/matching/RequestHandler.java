@@ -21,6 +21,7 @@ final class RequestHandler {
     private final RequestValidator validator;
     private final SweepScheduler sweeps;
     private final StatusPublisher statusPublisher;
+    private final DropCopyStatus dropCopyStatus;
     private final ReportWriter reports;
     private final Orders orders;
     private final ClOrdIds clOrdIds;
@@ -33,6 +34,7 @@ final class RequestHandler {
             RequestValidator validator,
             SweepScheduler sweeps,
             StatusPublisher statusPublisher,
+            DropCopyStatus dropCopyStatus,
             ReportWriter reports) {
         this.state = state;
         this.resolver = resolver;
@@ -41,6 +43,7 @@ final class RequestHandler {
         this.validator = validator;
         this.sweeps = sweeps;
         this.statusPublisher = statusPublisher;
+        this.dropCopyStatus = dropCopyStatus;
         this.reports = reports;
         orders = state.orders;
         clOrdIds = state.clOrdIds;
@@ -118,6 +121,12 @@ final class RequestHandler {
 
     /** It ignores a gateway's refusal, whose 39=8 would be false for a live order and no cheaper than the truth. */
     private void handleStatus(Request request) {
+        if (state.policies.isDropCopy(request.sessionId)
+                && !request.isTruncated
+                && state.rules.answersDropCopyQueries()) {
+            dropCopyStatus.answerRequest(request);
+            return;
+        }
         int order = request.isTruncated ? 0 : resolver.findNamedOrder(request, request.clOrdId, request.clOrdIdHash);
         if (order != 0 && request.namesOtherOrderId(orders.getOrderId(order))) {
             reports.reportAnswer(request, 0, FixCodes.EXEC_ORDER_STATUS, Reason.ORDER_ID_MISMATCH);

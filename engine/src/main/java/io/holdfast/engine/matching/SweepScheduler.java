@@ -67,6 +67,11 @@ final class SweepScheduler {
         startSweep(request.sessionId);
     }
 
+    /** See {@link MassStatusSweeper#tryChargeSteps}. */
+    boolean tryChargeStatusSteps(int sessionId, int stepCount) {
+        return statusSweeper.tryChargeSteps(sessionId, stepCount);
+    }
+
     boolean hasStatusJobs(int sessionId) {
         return statusSweeper.hasWork(sessionId);
     }

@@ -292,7 +292,7 @@ public final class MatchingFixture {
         encoded.getBytes(offset, bytes);
         checksum.update(bytes);
         ReportDecoder report = wrapReport(new UnsafeBuffer(bytes), 0);
-        if (report.requestType() != RequestType.MASS_STATUS) {
+        if (report.requestType() != RequestType.MASS_STATUS && report.requestType() != RequestType.STATUS) {
             assertThat(report.sessionId()).isEqualTo(sessionId);
         }
         assertThat(report.execId()).isGreaterThan(lastExecId);

@@ -131,10 +131,13 @@ final class MarketStatusWriter {
     }
 
     private static void writeBusinessReject(FixWriter writer, ReportDecoder report, OrderFields fields) {
-        boolean isSecurityStatus = report.requestType() == RequestType.SECURITY_STATUS;
+        int refMsgType = switch (report.requestType()) {
+            case STATUS -> MsgTypes.ORDER_STATUS_REQUEST;
+            case SECURITY_STATUS -> MsgTypes.SECURITY_STATUS_REQUEST;
+            default -> MsgTypes.TRADING_SESSION_STATUS_REQUEST;
+        };
         writer.putLong(Tags.REF_SEQ_NUM, report.inboundSeqNum());
-        writer.putChar(Tags.REF_MSG_TYPE, (char)
-                (isSecurityStatus ? MsgTypes.SECURITY_STATUS_REQUEST : MsgTypes.TRADING_SESSION_STATUS_REQUEST));
+        writer.putChar(Tags.REF_MSG_TYPE, (char) refMsgType);
         fields.origClOrdId.writeOptional(writer, Tags.BUSINESS_REJECT_REF_ID);
         writer.putLong(
                 Tags.BUSINESS_REJECT_REASON,

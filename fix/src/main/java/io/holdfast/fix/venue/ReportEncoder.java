@@ -54,7 +54,7 @@ public final class ReportEncoder {
      * Writes the last header fields and the body of the message type that {@link #getMsgType} returns.
      *
      * @param originCompId null, or for a drop copy the session that owns the order. It goes in OnBehalfOfCompID(115),
-     *     instead of the routing fields, which would make a hub deliver the copy to the order's sender.
+     *     instead of the order's routing fields, which would make a hub deliver the copy to the order's sender.
      */
     public void writeFields(
             FixWriter writer, DirectBuffer buffer, int offset, FixVersion version, @Nullable String originCompId) {
@@ -64,6 +64,7 @@ public final class ReportEncoder {
             attributes.writeRoutingFields(writer);
         } else {
             writer.putText(Tags.ON_BEHALF_OF_COMP_ID, originCompId);
+            attributes.writeDropCopyRoutingFields(writer);
         }
         switch (templateId) {
             case ReportDecoder.TEMPLATE_ID -> writeReport(writer, version);

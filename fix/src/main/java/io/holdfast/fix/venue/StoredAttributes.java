@@ -80,9 +80,20 @@ final class StoredAttributes {
 
     /** Writes the request's routing fields under their reverse tags, which belong to the header. */
     void writeRoutingFields(FixWriter writer) {
+        writeRoutingFieldsExcept(writer, Tags.NONE);
+    }
+
+    /** Writes only those of a drop copy's own request. Its OnBehalfOfCompID(115) names the order's session instead. */
+    void writeDropCopyRoutingFields(FixWriter writer) {
+        if (moveToEntry(AttributeFormat.REQUESTER_ROUTING_TAG)) {
+            writeRoutingFieldsExcept(writer, Tags.ON_BEHALF_OF_COMP_ID);
+        }
+    }
+
+    private void writeRoutingFieldsExcept(FixWriter writer, int omittedTag) {
         for (rewindCursor(); moveToNextEntry(); ) {
             int answerTag = RoutingTags.reverseTag(getTag());
-            if (answerTag != Tags.NONE) {
+            if (answerTag != Tags.NONE && answerTag != omittedTag) {
                 value.writeOptional(writer, answerTag);
             }
         }

@@ -182,8 +182,8 @@ final class OrderFlow {
 
     /** Removes the request that a report answers. Earlier ones get no report, or are mass queries that wait for their turn. */
     void onReport(long reportIndex, ReportDecoder report) {
-        // A drop copy's mass status is answered with the orders of other sessions.
-        if (report.sessionId() != entry.getSessionId() && report.requestType() != RequestType.MASS_STATUS) {
+        // A drop copy's status requests are answered with the orders of other sessions.
+        if (report.sessionId() != entry.getSessionId() && !Messages.isQuery(report.requestType())) {
             return;
         }
         // The answer to an earlier connection's request says nothing about the lower numbers of this one.

@@ -44,9 +44,12 @@ final class FirmSuspensions {
     }
 
     void onReport(int sessionId, DirectBuffer buffer, int offset, int length) {
-        // The copy for a drop copy takes only an index entry.
-        if (restrictedFirms.isEmpty()
-                || report.wrapAndApplyHeader(buffer, offset, header).sessionId() != sessionId) {
+        if (restrictedFirms.isEmpty()) {
+            return;
+        }
+        if (report.wrapAndApplyHeader(buffer, offset, header).sessionId() != sessionId
+                && Messages.isOrderEvent(report)) {
+            // The copy for a drop copy takes only an index entry.
             return;
         }
         if (report.inboundSeqNum() != 0 && !Messages.isOrderEvent(report)) {

@@ -102,6 +102,13 @@ public final class ClOrdIdResolver {
         return order != 0 ? order : findOrderOfEarlierRequest(request, clOrdId, ClOrdIds.toReusableHash(hash));
     }
 
+    /** Returns the order to which {@code clOrdId} leads now on a session that need not be the requester's, or 0. */
+    public int findOrderOfSession(int sessionId, Text clOrdId) {
+        int hash = clOrdIds.computeHash(sessionId, clOrdId);
+        int order = clOrdIds.getOrder(findClOrdId(sessionId, clOrdId, hash));
+        return order != 0 ? order : clOrdIds.getOrder(findClOrdId(sessionId, clOrdId, ClOrdIds.toReusableHash(hash)));
+    }
+
     public boolean namesOnlyOrderId(Request request) {
         return request.origClOrdId.isEmpty() && request.orderId > 0 && rules.isVersion3Active();
     }

@@ -66,7 +66,8 @@ public final class HeldCancelTargets {
         orderIndexes.clear();
     }
 
-    private int findTodaysOrder(long orderId) {
+    /** Returns the order of any session that got {@code orderId} since the last close or forced recovery, else 0. */
+    public int findTodaysOrder(long orderId) {
         long index = Math.clamp(orderId - counters.getDenseOrderIdBase(), 0, Integer.MAX_VALUE);
         int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
         return hasOrderId(order, orderId) ? order : 0;

@@ -38,6 +38,11 @@ public final class MatchingRules {
         return seenVersion >= clusterVersion;
     }
 
+    /** A drop copy's status request finds the orders that it copies, and every answer to it has its request's routing fields. */
+    public boolean answersDropCopyQueries() {
+        return isActive(ClusterVersion.V5);
+    }
+
     /** Only a gateway of release 0.3.0 asks for that. Its journal may still hold such a cancel once version 5 is active. */
     public boolean hasUnstoredAnswer(Request request) {
         return Messages.hasUnstoredAnswer(request.type, request.refusal)

@@ -25,4 +25,9 @@ public interface ReportSink {
 
     /** Loads the memory that will hold about the next {@code reportCount} reports. */
     default void prefetchStore(int reportCount, PrefetchQueue queue) {}
+
+    /** Tells whether the session gets the reports of every firm. */
+    default boolean isVenueDropCopy(int sessionId) {
+        return false;
+    }
 }

@@ -115,6 +115,19 @@ public final class ReportWriter {
                 request, orders.getSessionId(order), orders.loadClOrdId(order, orderClOrdId), request.origClOrdId);
     }
 
+    /** Answers a drop copy's status request with an order of any session. */
+    public void reportCopiedOrder(Request request, int order) {
+        startAnswer(request, FixCodes.EXEC_ORDER_STATUS, orders.getClosingReason(order));
+        encodeOrderOrRequest(request, order);
+        publishAnswer(request, orders.getSessionId(order), request.clOrdId, request.origClOrdId);
+    }
+
+    /** Becomes a BusinessMessageReject, because any OrdStatus could be false. */
+    public void refuseStatusRequest(Request request, Reason reason) {
+        startMarketStatus(request, reason, FixCodes.REJECTED);
+        publishAnswer(request, request.sessionId, EMPTY_TEXT, request.clOrdId);
+    }
+
     /** Reports whether the venue is open, in answer to a request or to the subscription that it made. */
     public void reportTradingSession(Request request) {
         startMarketStatus(request, Reason.NONE, hours.isOpen() ? MarketStatus.OPEN : MarketStatus.CLOSED);
@@ -247,7 +260,9 @@ public final class ReportWriter {
     }
 
     private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId, ReportSink target) {
-        Attributes attributes = merger.mergeAttributes(request.attributes, orderAttributes);
+        Attributes attributes = ownerSessionId != request.sessionId && rules.answersDropCopyQueries()
+                ? merger.mergeDropCopyAttributes(request.attributes, orderAttributes)
+                : merger.mergeAttributes(request.attributes, orderAttributes);
         report.setExecution(counters.allocateExecId(), timestampNs);
         report.setTexts(ownerSessionId, clOrdId, origClOrdId, symbol, account);
         report.publishReport(target, request.sessionId, attributes, rules.isVersion2Active());

@@ -12,6 +12,7 @@ import io.holdfast.protocol.ClusterVersion;
  */
 public final class AttributeMerger {
     private static final byte[] TRUNCATION_ENTRY = {AttributeFormat.TRUNCATION_TAG, 0, 0};
+    private static final byte[] REQUESTER_ROUTING_ENTRY = {AttributeFormat.REQUESTER_ROUTING_TAG, 0, 0};
 
     private final Attributes merged = new Attributes();
     private final ActiveVersion version;
@@ -58,6 +59,25 @@ public final class AttributeMerger {
             System.arraycopy(TRUNCATION_ENTRY, 0, merged.field, merged.getFieldLength(), TRUNCATION_ENTRY.length);
             merged.length += TRUNCATION_ENTRY.length;
         }
+        merged.completeField();
+        return merged;
+    }
+
+    /** Like {@link #mergeAttributes}, for the answer to a drop copy, which must get no routing fields but those of its request. */
+    public Attributes mergeDropCopyAttributes(Attributes request, Attributes order) {
+        Attributes answer = mergeAttributes(request, order);
+        int length = answer.length;
+        if (findEntry(request, AttributeFormat.SEPARATOR_TAG, 0) == 0 || length > getRegulatoryEnd()) {
+            return answer;
+        }
+        System.arraycopy(
+                answer.field,
+                Attributes.LENGTH_SIZE,
+                merged.field,
+                Attributes.LENGTH_SIZE + ENTRY_HEADER_LENGTH,
+                length);
+        System.arraycopy(REQUESTER_ROUTING_ENTRY, 0, merged.field, Attributes.LENGTH_SIZE, ENTRY_HEADER_LENGTH);
+        merged.length = ENTRY_HEADER_LENGTH + length;
         merged.completeField();
         return merged;
     }
