@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="4"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.consensus.sbe" id="2" version="5"
                    byteOrder="littleEndian">
   <!-- A later version may append fields to a message's block, and add messages. A receiver skips what it does not know. -->
   <types>
@@ -194,6 +194,8 @@
     <field name="successorIndex" id="8" type="int8" description="From a leader, the member that wins a tie in an election"/>
     <field name="reachedMemberCount" id="9" type="uint8" description="Members that the sender hears and that hear it"/>
     <field name="isReply" id="10" type="uint8"/>
+    <field name="catchUpBacklogNs" id="11" type="int64" sinceVersion="5"
+           description="For how long the margin stays raised because commits have waited for a catch-up"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

@@ -74,6 +74,7 @@ final class SimulatedCluster {
             member.node.getCpu().clearContention();
             member.node.resume();
             member.node.getDisk().setExtraLatencyNs(0);
+            member.node.getDisk().setMaxJitterNs(0);
             member.node.getDisk().setFull(false);
             member.node.getDisk().getFaults().releaseOperations();
             member.node.getDisk().getFaults().clearFailures();

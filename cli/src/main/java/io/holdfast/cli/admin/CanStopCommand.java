@@ -97,12 +97,12 @@ public final class CanStopCommand extends AdminCommand {
                 + (unhealthySet == 0 ? "" : " without " + Membership.formatSet(unhealthySet)));
     }
 
-    /** A leader below version 3 does not report which matchers follow it, so their own statuses must show that. */
+    /** A leader of release 0.3.0 counts followers that are seconds behind, so their own statuses must show that they are not. */
     private static boolean isCurrent(NodeStatus matcher, NodeStatus leader) {
-        return leader.maxVersion() >= ClusterVersion.V3
+        return leader.maxVersion() >= ClusterVersion.V5
                 || (matcher.term() == leader.term()
                         && matcher.durableIndex() >= leader.commitIndex()
-                        && (matcher.note() == null || matcher.node().equals(leader.node())));
+                        && matcher.appliedIndex() >= leader.appliedIndex());
     }
 
     /** {@code sessionNames} are those that are logged on at {@code gateway}. An unreachable gateway may still serve them. */

@@ -21,17 +21,14 @@ import org.junit.jupiter.api.Test;
 
 class CanStopCommandTest {
     private static final int SEED_COUNT = 5000;
-    private static final int UNREPORTED_HEALTHY_SET = 255;
+    private static final int HEALTHY_SET = 0b111;
     private static final long COMMIT_INDEX = 200;
 
     @Test
-    void countsOnlyCurrentFollowersOfLeaderThatReportsNone() {
+    void countsOnlyCurrentFollowersOfLeaderThatReportsLaggingOnesAsHealthy() {
         assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, null, COMMIT_INDEX)))
                 .isEmpty();
         assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, null, COMMIT_INDEX - 1)))
-                .contains("the other matchers would be no majority without matcher-2");
-        assertThat(checkFollower(
-                        createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, "no leader for over 1 s", COMMIT_INDEX)))
                 .contains("the other matchers would be no majority without matcher-2");
     }
 
@@ -129,10 +126,10 @@ class CanStopCommandTest {
                 0,
                 0,
                 0,
-                UNREPORTED_HEALTHY_SET,
+                HEALTHY_SET,
                 false,
-                ClusterVersion.V2,
-                ClusterVersion.V2,
+                ClusterVersion.V4,
+                ClusterVersion.V4,
                 durableIndex,
                 0,
                 0);

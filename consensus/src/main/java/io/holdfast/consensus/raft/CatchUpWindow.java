@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
 /**
- * Limits the committed entries that a lagging follower gets in one round trip. No order waits for them, and at full
- * speed they would queue in the leader's network ahead of everything that orders do wait for. Such a queue lengthens the
- * round trip and the commits, and the window then shrinks. A follower that is only slow, as after its start, delays no commit.
+ * Limits the committed entries that a lagging follower gets in one round trip, while the others commit without it. At full
+ * speed they would queue in the leader's network ahead of everything that orders wait for. The window shrinks only for such
+ * a queue, which delays both this follower's acknowledgements and the Probes to a majority. No disk delays a Probe.
  */
 final class CatchUpWindow {
     private static final int MIN_WINDOW_BYTES = 8 * 1024;
@@ -16,8 +16,8 @@ final class CatchUpWindow {
     private long creditBytes = MIN_WINDOW_BYTES;
     private long minRoundTripNs = Long.MAX_VALUE;
     private long roundStartNs;
-    private long minCommitDurationNs = Long.MAX_VALUE;
-    private boolean isLastCommitOnTime;
+    private long minMajorityRoundTripNs = Long.MAX_VALUE;
+    private boolean isNetworkCongested;
 
     /** The entry whose acknowledgement ends the current round trip, or 0 if none has begun. */
     private long awaitedIndex;
@@ -32,9 +32,9 @@ final class CatchUpWindow {
         creditBytes += awaitedIndex == 0 ? 0 : length;
     }
 
-    void onEntryCommitted(long durationNs) {
-        minCommitDurationNs = Math.min(minCommitDurationNs, durationNs);
-        isLastCommitOnTime = durationNs - minCommitDurationNs <= MAX_QUEUEING_DELAY_NS / 2;
+    void onMajorityRoundTrip(long roundTripNs) {
+        minMajorityRoundTripNs = Math.min(minMajorityRoundTripNs, roundTripNs);
+        isNetworkCongested = roundTripNs - minMajorityRoundTripNs > MAX_QUEUEING_DELAY_NS / 2;
     }
 
     void onEntriesSent(long lastIndex, int length, long nowNs) {
@@ -51,7 +51,7 @@ final class CatchUpWindow {
         }
         long roundTripNs = nowNs - roundStartNs;
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
-        if (isLastCommitOnTime || roundTripNs - minRoundTripNs <= MAX_QUEUEING_DELAY_NS) {
+        if (!isNetworkCongested || roundTripNs - minRoundTripNs <= MAX_QUEUEING_DELAY_NS) {
             windowBytes = creditBytes > 0 ? windowBytes : Math.min(windowBytes + windowBytes / 4, MAX_WINDOW_BYTES);
         } else if (windowBytes > MIN_WINDOW_BYTES) {
             windowBytes = Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
@@ -63,7 +63,6 @@ final class CatchUpWindow {
     }
 
     void reset() {
-        isLastCommitOnTime = false;
         creditBytes = windowBytes;
         awaitedIndex = 0;
     }

@@ -65,6 +65,7 @@ final class CostMonitor {
         margin.adoptBackoff(probe.backoffNs(), nowNs);
         if (peer.index == replica.getLeaderIndex()) {
             replica.successorIndex = probe.successorIndex();
+            margin.extendCatchUpBacklog(probe.catchUpBacklogNs(), nowNs);
         }
         if (probe.isReply() != 0) {
             peer.onProbeReply(probe.requestTimeNs(), nowNs);
@@ -123,6 +124,7 @@ final class CostMonitor {
                 .applyDelayNs(replica.cost.applyDelayNs)
                 .jitterNs(replica.detector.getOwnJitterNs())
                 .backoffNs(margin.getBackoffNs(nowNs))
+                .catchUpBacklogNs(margin.getCatchUpBacklogNs(nowNs))
                 .successorIndex((byte) replica.successorIndex)
                 .reachedMemberCount((short) replica.countReachedMembers(nowNs))
                 .isReply((short) (isReply ? 1 : 0));

@@ -14,6 +14,10 @@ final class HandoverMargin {
     private static final long MIN_ADOPTED_DIFFERENCE_NS = HALF_LIFE_NS / 4;
 
     private static final long MAX_BACKLOG_NS = 30_000_000_000L;
+
+    /** At 80% of its capacity, a cluster needs four times as long to drain a backlog as that took to form. */
+    private static final int BACKLOG_TIME_FACTOR = 4;
+
     private static final int MAX_DOUBLING_COUNT = 6;
     private static final int MAX_REACH_DOUBLING_COUNT = 9;
     private static final long REACH_BACKOFF_TIMEOUT_NS = 600_000_000_000L;
@@ -24,6 +28,7 @@ final class HandoverMargin {
     private long termStartNs;
     private long leaderPresentNs;
     private long backlogEndNs;
+    private long catchUpBacklogEndNs;
     private int reachDoublingCount;
     private long reachReplacedNs;
 
@@ -33,6 +38,7 @@ final class HandoverMargin {
         termStartNs = nowNs;
         leaderPresentNs = nowNs;
         backlogEndNs = nowNs;
+        catchUpBacklogEndNs = nowNs;
     }
 
     void onLeaderPresent(long currentTerm, long nowNs) {
@@ -48,13 +54,26 @@ final class HandoverMargin {
         }
     }
 
-    /** It is larger after an election or an outage, whose backlog would slow any leader. */
+    /** A successor would have to send the same entries, and then serve the requests that have waited {@code waitNs} for them. */
+    void onCommitWaitingForCatchUp(long waitNs, long nowNs) {
+        extendCatchUpBacklog(BACKLOG_TIME_FACTOR * waitNs, nowNs);
+    }
+
+    void extendCatchUpBacklog(long durationNs, long nowNs) {
+        catchUpBacklogEndNs = Math.max(catchUpBacklogEndNs, nowNs + Math.clamp(durationNs, 0, MAX_BACKLOG_NS));
+    }
+
+    long getCatchUpBacklogNs(long nowNs) {
+        return Math.max(0, catchUpBacklogEndNs - nowNs);
+    }
+
+    /** It is larger after an election, a catch-up or an outage, whose backlog would slow any leader. */
     long getMarginNs(long nowNs) {
         long backoffNs = getBackoffNs(nowNs);
         long marginNs = timing.getBaseTimeoutNs() << (backoffNs / HALF_LIFE_NS);
         marginNs += (long) ((double) marginNs * (double) (backoffNs % HALF_LIFE_NS) / HALF_LIFE_NS);
 
-        return Math.min(Math.max(marginNs, backlogEndNs - nowNs), getMaxMarginNs());
+        return Math.min(Math.max(marginNs, Math.max(backlogEndNs, catchUpBacklogEndNs) - nowNs), getMaxMarginNs());
     }
 
     long getMaxMarginNs() {

@@ -94,6 +94,10 @@ final class HandoverPolicy {
         return reason;
     }
 
+    void onCommitWaitingForCatchUp(long waitNs, long nowNs) {
+        margin.onCommitWaitingForCatchUp(waitNs, nowNs);
+    }
+
     void countHandover(HandoverReason reason) {
         handoverCounts.put(reason, getHandoverCount(reason) + 1);
         replica.changeListener.accept(new LeaderChange(replica.getTerm() + 1, reason.getDescription(), null));

@@ -33,6 +33,8 @@ final class Leader {
     private final LogClock logClock;
     private final ReplicationStream[] streams;
     private final long[] durableIndexes;
+    private final long[] negatedRoundTripsNs;
+    private final FollowerLagMonitor lagMonitor;
 
     private final HandoverPolicy handoverPolicy;
     private final SuccessorSelector selector;
@@ -56,7 +58,7 @@ final class Leader {
             LogClock logClock,
             int maxMessageBytes,
             LongConsumer replicationTimer) {
-        this.replicationSampler = new DurationSampler(replicationTimer.andThen(this::onEntryCommitted));
+        this.replicationSampler = new DurationSampler(replicationTimer);
         this.replica = replica;
         this.applier = applier;
         this.clock = clock;
@@ -67,6 +69,8 @@ final class Leader {
                 .map(peer -> new ReplicationStream(replica, peer, maxMessageBytes))
                 .toArray(ReplicationStream[]::new);
         durableIndexes = new long[replica.membership.memberCount()];
+        negatedRoundTripsNs = new long[durableIndexes.length];
+        lagMonitor = new FollowerLagMonitor(replica, streams);
         this.handoverPolicy = handoverPolicy;
         selector = new SuccessorSelector(replica, handoverPolicy, streams);
     }
@@ -99,6 +103,7 @@ final class Leader {
         replica.successorIndex = ReplicatedLog.NO_NODE;
         successor = null;
         replicationSampler.discardSample();
+        lagMonitor.startTerm(termStartIndex, nowNs);
 
         replica.detector.onLeaderFound(nowNs);
 
@@ -149,6 +154,7 @@ final class Leader {
             if (source.updateLinkEpoch(accepted.linkEpoch())) {
                 requestAcknowledgements(source);
             }
+            source.catchUpWindow.onMajorityRoundTrip(computeMajorityRoundTripNs(nowNs));
             source.onAccepted(accepted.streamId(), accepted.durableIndex(), nowNs);
         }
     }
@@ -205,10 +211,8 @@ final class Leader {
         }
     }
 
-    private void onEntryCommitted(long durationNs) {
-        for (ReplicationStream stream : streams) {
-            stream.catchUpWindow.onEntryCommitted(durationNs);
-        }
+    int getHealthySet(long nowNs) {
+        return lagMonitor.getHealthySet(nowNs);
     }
 
     /** Tells whether all members, or a quorum and one more, held the entry at the last {@link #advanceCommitIndex}. */
@@ -220,6 +224,8 @@ final class Leader {
     }
 
     int doWork(long nowNs) {
+        lagMonitor.updateLag(nowNs);
+        handoverPolicy.onCommitWaitingForCatchUp(lagMonitor.getCatchUpWaitNs(), nowNs);
         int workCount = replicateEntries(nowNs);
         if (nowNs - reviewedNs >= REVIEW_INTERVAL_NS) {
             reviewLoadAndSuccessor(nowNs);
@@ -272,6 +278,14 @@ final class Leader {
         }
     }
 
+    /** The values are negated, because a quorum's value is the highest that a majority reaches. */
+    private long computeMajorityRoundTripNs(long nowNs) {
+        for (Peer peer : replica.peers) {
+            negatedRoundTripsNs[peer.index] = -peer.getLastRoundTripNs(nowNs);
+        }
+        return -replica.membership.getQuorumValue(negatedRoundTripsNs);
+    }
+
     private boolean appendEntry(DirectBuffer buffer, int offset, int length, long nowNs) {
         return log.append(replica.getTerm(), logClock.getNextTimestampNs(nowNs), buffer, offset, length);
     }
@@ -283,9 +297,10 @@ final class Leader {
     private int replicateEntries(long nowNs) {
         int firstSlot =
                 replica.successorIndex == ReplicatedLog.NO_NODE ? 0 : replica.toPeerSlot(replica.successorIndex);
+        boolean isThrottled = lagMonitor.getCatchUpWaitNs() == 0;
         int workCount = 0;
         for (int count = 0; count < streams.length; count++) {
-            workCount += streams[(firstSlot + count) % streams.length].sendNext(nowNs);
+            workCount += streams[(firstSlot + count) % streams.length].sendNext(isThrottled, nowNs);
         }
         log.flush();
         return workCount;
@@ -303,14 +318,8 @@ final class Leader {
     }
 
     private void checkStepDown(long nowNs) {
-        int followerSet = 0;
-        for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs) && peer.leaderIndex == config.selfIndex()) {
-                followerSet |= Membership.toSet(peer.index);
-            }
-        }
         long runningTimeNs = replica.detector.getRunningTimeNs(nowNs);
-        if (replica.membership.isQuorum(followerSet | replica.selfSet)) {
+        if (replica.membership.isQuorum(replica.getFollowingSet(nowNs))) {
             majorityContactNs = runningTimeNs;
         }
         long timeoutNs =

@@ -176,7 +176,7 @@ final class MessageDispatcher {
     private static int getBlockLength(int templateId) {
         return switch (templateId) {
             case StatusDecoder.TEMPLATE_ID -> StatusDecoder.isFenceTermEncodingOffset();
-            case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.BLOCK_LENGTH;
+            case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.catchUpBacklogNsEncodingOffset();
             case AppendDecoder.TEMPLATE_ID -> AppendDecoder.loadEncodingOffset();
             case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
             case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;

@@ -135,6 +135,11 @@ final class Peer {
         meanUpdatedNs = nowNs;
     }
 
+    /** Returns the round trip of the last answered Probe, or the maximum if the member is unreachable. */
+    long getLastRoundTripNs(long nowNs) {
+        return isHeard(nowNs) && probeReplyNs != Long.MIN_VALUE ? probeReplyNs - answeredProbeSentNs : Long.MAX_VALUE;
+    }
+
     long getSilenceNs(long nowNs) {
         return nowNs - receivedNs;
     }

@@ -93,6 +93,11 @@ public record RaftConfig(
             return scaleTime(400_000_000, 2, 20);
         }
 
+        /** Returns half of the lag at which a follower surely counts as unhealthy. It covers the age of a Status. */
+        long getLagSampleIntervalNs() {
+            return scaleTime(250_000_000, 2, 25);
+        }
+
         /** Returns how long restarted members wait for the absent ones before they proceed without them. */
         long getAbsenceTimeoutNs() {
             return scaleTime(1_000_000_000, 4, 50);

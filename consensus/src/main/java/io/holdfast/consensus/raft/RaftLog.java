@@ -36,9 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
-    /** About a second of entries at peak flow. */
-    private static final long MAX_HEALTHY_LAG_ENTRIES = 10_000;
-
     private final RaftConfig config;
     private final Environment environment;
     private final Clock clock;
@@ -256,18 +253,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public int getHealthySet() {
-        long nowNs = clock.getNanoTime();
-        int followingSet = replica.selfSet;
-        for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)
-                    && peer.leaderIndex == config.selfIndex()
-                    && !peer.isGated
-                    && peer.last.getIndex() >= log.getBaseIndex()
-                    && peer.durable.getIndex() >= log.getCommitIndex() - MAX_HEALTHY_LAG_ENTRIES) {
-                followingSet |= Membership.toSet(peer.index);
-            }
-        }
-        return role == Role.LEADER ? followingSet & ~replica.getStalledSet(nowNs) : 0;
+        return role == Role.LEADER ? leader.getHealthySet(clock.getNanoTime()) : 0;
     }
 
     @Override

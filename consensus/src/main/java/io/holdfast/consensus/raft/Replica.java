@@ -85,6 +85,16 @@ final class Replica {
         return heardSet;
     }
 
+    /** Returns this replica and the members that follow it. */
+    int getFollowingSet(long nowNs) {
+        int followingSet = selfSet;
+        for (Peer peer : peers) {
+            followingSet |=
+                    peer.isHeard(nowNs) && peer.leaderIndex == config.selfIndex() ? Membership.toSet(peer.index) : 0;
+        }
+        return followingSet;
+    }
+
     /** Counts the members that this replica reaches both ways. One with a stalled disk stops reading any leader. */
     int countReachedMembers(long nowNs) {
         int memberCount = 0;

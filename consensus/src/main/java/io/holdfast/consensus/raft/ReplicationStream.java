@@ -49,6 +49,10 @@ final class ReplicationStream {
         return heartbeatDueNs;
     }
 
+    boolean isCatchingUp() {
+        return nextIndex <= log.getCommitIndex();
+    }
+
     boolean hasSentAll() {
         return !isProbing && nextIndex > log.getLastIndex();
     }
@@ -99,15 +103,15 @@ final class ReplicationStream {
         }
     }
 
-    /** Sends at most one message, and returns 1 if it held entries. */
-    int sendNext(long nowNs) {
+    /** Sends at most one message, and returns 1 if it held entries. {@code isThrottled} applies the catch-up window. */
+    int sendNext(boolean isThrottled, long nowNs) {
         if (nextIndex <= log.getBaseIndex()) {
             isProbing = true;
             moveCursor(log.getBaseIndex(), nowNs);
         }
         boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
         boolean hasCapacity = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
-        int maxBytes = nextIndex > log.getCommitIndex() ? maxMessageBytes : catchUpWindow.limitLength(maxMessageBytes);
+        int maxBytes = isThrottled && isCatchingUp() ? catchUpWindow.limitLength(maxMessageBytes) : maxMessageBytes;
         boolean hasEntries = hasCapacity
                 && !isProbing
                 && nextIndex <= log.getLastIndex()

@@ -12,7 +12,7 @@ class CatchUpWindowTest {
     private long nowNs;
 
     @Test
-    void shrinksOnlyIfTheCommitsAreLateToo() {
+    void shrinksOnlyIfTheProbesToAMajorityAreDelayedToo() {
         runRounds(1, 1, 1);
 
         runRounds(20, 20, 1);
@@ -22,10 +22,10 @@ class CatchUpWindowTest {
         assertThat(window.limitLength(Integer.MAX_VALUE)).isEqualTo(8 * 1024);
     }
 
-    private void runRounds(int roundCount, int roundTripMs, int commitDurationMs) {
+    private void runRounds(int roundCount, int roundTripMs, int majorityRoundTripMs) {
         for (int round = 0; round < roundCount; round++) {
             window.onEntriesSent(++index, window.limitLength(Integer.MAX_VALUE), nowNs);
-            window.onEntryCommitted(commitDurationMs * MILLISECOND_NS);
+            window.onMajorityRoundTrip(majorityRoundTripMs * MILLISECOND_NS);
             nowNs += roundTripMs * MILLISECOND_NS;
             window.onAcknowledged(index, nowNs);
         }

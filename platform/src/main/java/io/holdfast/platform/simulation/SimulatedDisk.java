@@ -64,6 +64,7 @@ public final class SimulatedDisk implements Disk {
     private long operationsBeforeCrash = Long.MAX_VALUE;
     private long extraLatencyNs;
     private long maxUsableBytes = Long.MAX_VALUE;
+    private long maxJitterNs;
     private boolean isFull;
 
     /** Creates a disk for a test that needs no {@link Simulator}. */
@@ -260,8 +261,13 @@ public final class SimulatedDisk implements Disk {
         this.extraLatencyNs = extraLatencyNs;
     }
 
-    long getExtraLatencyNs() {
-        return extraLatencyNs;
+    /** Adds a random time of up to {@code maxJitterNs} to each such task, on top of the extra latency. */
+    public void setMaxJitterNs(long maxJitterNs) {
+        this.maxJitterNs = maxJitterNs;
+    }
+
+    long sampleExtraLatencyNs() {
+        return extraLatencyNs + (maxJitterNs == 0 ? 0 : random.nextLong(maxJitterNs));
     }
 
     /** Runs {@code task} up to a random one of its modifying operations, most often an early one. */

@@ -39,7 +39,7 @@ final class SimulatedWorker implements Worker {
     void scheduleNextTask() {
         if (!isScheduled && !tasks.isEmpty()) {
             isScheduled = true;
-            long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay()) + disk.getExtraLatencyNs();
+            long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay()) + disk.sampleExtraLatencyNs();
             long endNs = process.getNode().getCpu().findRunnableTimeNs(simulator.getNowNs() + durationNs);
             simulator.schedule(endNs - simulator.getNowNs(), this::runNextTask);
         }

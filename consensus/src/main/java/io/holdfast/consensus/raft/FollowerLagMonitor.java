@@ -1,0 +1,72 @@
+package io.holdfast.consensus.raft;
+
+import io.holdfast.consensus.Membership;
+
+/** Tells a leader which followers lag, and whether its commits wait for one of them. */
+final class FollowerLagMonitor {
+    private final Replica replica;
+    private final ReplicationStream[] streams;
+    private long waitStartNs;
+    private long catchUpWaitNs;
+    private long sampleNs;
+    private long sampledCommitIndex;
+
+    /** The commit index of one to two sample intervals ago. */
+    private long minHealthyIndex;
+
+    FollowerLagMonitor(Replica replica, ReplicationStream[] streams) {
+        this.replica = replica;
+        this.streams = streams;
+    }
+
+    /** The age of the earlier entries is unknown, so a healthy follower needs all of them. */
+    void startTerm(long termStartIndex, long nowNs) {
+        waitStartNs = nowNs;
+        catchUpWaitNs = 0;
+        sampleNs = nowNs;
+        sampledCommitIndex = termStartIndex;
+        minHealthyIndex = termStartIndex;
+    }
+
+    void updateLag(long nowNs) {
+        long commitIndex = Math.max(sampledCommitIndex, replica.log.getCommitIndex());
+        if (nowNs - sampleNs >= replica.config.timing().getLagSampleIntervalNs()) {
+            minHealthyIndex = sampledCommitIndex;
+            sampledCommitIndex = commitIndex;
+            sampleNs = nowNs;
+        }
+        int writingSet = getWritingSet(nowNs);
+        int currentSet = writingSet;
+        for (ReplicationStream stream : streams) {
+            currentSet &= stream.isCatchingUp() ? ~Membership.toSet(stream.peer.index) : ~0;
+        }
+        if (!replica.membership.isQuorum(writingSet) || replica.membership.isQuorum(currentSet)) {
+            waitStartNs = nowNs;
+        }
+        // A new leader learns who follows it only after a round trip.
+        catchUpWaitNs = Math.max(0, nowNs - waitStartNs - replica.getVoteDelayNs());
+    }
+
+    /** Returns for how long every quorum has included a follower that is catching up, or 0. */
+    long getCatchUpWaitNs() {
+        return catchUpWaitNs;
+    }
+
+    /** Returns the members that could form a quorum, and lead it, without a catch-up. */
+    int getHealthySet(long nowNs) {
+        int healthySet = getWritingSet(nowNs);
+        for (Peer peer : replica.peers) {
+            if (peer.isGated
+                    || peer.last.getIndex() < replica.log.getBaseIndex()
+                    || Math.min(peer.durable.getIndex(), peer.appliedIndex) < minHealthyIndex) {
+                healthySet &= ~Membership.toSet(peer.index);
+            }
+        }
+        return healthySet;
+    }
+
+    /** Returns this leader and its followers, without those whose disks have stalled. */
+    private int getWritingSet(long nowNs) {
+        return replica.getFollowingSet(nowNs) & ~replica.getStalledSet(nowNs);
+    }
+}
