@@ -31,8 +31,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's append-only files under {@code history/}. Nothing waits for them, and their failure never stops the node. */
 public final class History {
-    /** A time without commits counts as an outage from this length on. */
-    public static final long MIN_OUTAGE_NS = 1_000_000_000L;
 
     private static final Logger LOG = LoggerFactory.getLogger(History.class);
 

@@ -7,6 +7,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Deadlines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +56,9 @@ final class IncidentRecorder {
         long stallNs = client.getStallNs();
         if (lastLeaderLink != null
                 && phase != Phase.UNAVAILABLE
-                && Math.max(pauseNs, stallNs) >= History.MIN_OUTAGE_NS) {
+                && Math.max(pauseNs, stallNs) >= Deadlines.MIN_OUTAGE_NS) {
             startOutage(nowNs, Math.max(pauseNs, stallNs), describeCause(lastLeaderLink, pauseNs));
-        } else if (phase == Phase.UNAVAILABLE && stallNs < History.MIN_OUTAGE_NS) {
+        } else if (phase == Phase.UNAVAILABLE && stallNs < Deadlines.MIN_OUTAGE_NS) {
             phase = Phase.RECOVERING;
             resumedNs = nowNs;
             lastLateResponseNs = nowNs;
@@ -82,7 +83,7 @@ final class IncidentRecorder {
         if (count != lateResponseCount) {
             lateResponseCount = count;
             lastLateResponseNs = nowNs;
-        } else if (nowNs - lastLateResponseNs >= History.MIN_OUTAGE_NS) {
+        } else if (nowNs - lastLateResponseNs >= Deadlines.MIN_OUTAGE_NS) {
             phase = Phase.SERVING;
             recordOutage(HistoryEvent.ofEpochNanos(startEpochNs)
                     .addDuration("recovery", lastLateResponseNs - resumedNs)
@@ -92,7 +93,7 @@ final class IncidentRecorder {
     }
 
     private String describeCause(Link leaderLink, long pauseNs) {
-        if (pauseNs >= History.MIN_OUTAGE_NS) {
+        if (pauseNs >= Deadlines.MIN_OUTAGE_NS) {
             return NodeId.ofGateway(client.getClientId()) + " was paused";
         }
         if (client.getLeaderLink() != null) {

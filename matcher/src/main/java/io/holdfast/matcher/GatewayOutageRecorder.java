@@ -7,6 +7,7 @@ import io.holdfast.engine.SessionQueries;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.Deadlines;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class GatewayOutageRecorder {
     void pollGateways(boolean isLeader) {
         for (int clientId = 0; clientId < liveness.getGatewayCount(); clientId++) {
             if (!silentIds.get(clientId)) {
-                if (liveness.getSilenceNs(clientId) >= History.MIN_OUTAGE_NS && !liveness.isRetired(clientId)) {
+                if (liveness.getSilenceNs(clientId) >= Deadlines.MIN_OUTAGE_NS && !liveness.isRetired(clientId)) {
                     startOutage(clientId, isLeader);
                 }
             } else if (liveness.isReachable(clientId) || liveness.isRetired(clientId)) {

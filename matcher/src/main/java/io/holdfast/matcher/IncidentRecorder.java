@@ -6,6 +6,7 @@ import io.holdfast.consensus.LeaderChange;
 import io.holdfast.matcher.channel.LogStatus;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.Deadlines;
 import java.util.List;
 
 /** Records this matcher's part in each leader change, and each gap in the log's time for which it knows a cause. */
@@ -50,7 +51,7 @@ final class IncidentRecorder {
     }
 
     void pollStatus(LogStatus status, long nowNs) {
-        if (nowNs - History.MIN_OUTAGE_NS >= lastPollNs) {
+        if (nowNs - Deadlines.MIN_OUTAGE_NS >= lastPollNs) {
             lastPause = new Cause(nodeId + " was paused", clock.getEpochNanos());
         }
         lastPollNs = nowNs;
@@ -62,7 +63,7 @@ final class IncidentRecorder {
 
     void onEntryApplied(long index, long timestampNs) {
         // A snapshot skips entries, and a replay meets the gaps that an earlier process has recorded.
-        if (timestampNs - lastEntryTimeNs >= History.MIN_OUTAGE_NS
+        if (timestampNs - lastEntryTimeNs >= Deadlines.MIN_OUTAGE_NS
                 && lastEntryIndex > 0
                 && index == lastEntryIndex + 1
                 && timestampNs >= restart.epochNs()) {
@@ -74,7 +75,7 @@ final class IncidentRecorder {
 
     private void recordGap(long startNs, long endNs) {
         for (Cause cause : List.of(restart, lastPause, lastWait)) {
-            if (cause.epochNs() > startNs && cause.epochNs() < endNs + History.MIN_OUTAGE_NS) {
+            if (cause.epochNs() > startNs && cause.epochNs() < endNs + Deadlines.MIN_OUTAGE_NS) {
                 // The rest of a wait reason is advice, which is outdated by now.
                 history.recordEvent(
                         History.Topic.OUTAGES,

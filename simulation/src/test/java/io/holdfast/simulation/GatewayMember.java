@@ -10,6 +10,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.simulation.FaultHistory.StoredData;
@@ -28,7 +29,6 @@ final class GatewayMember extends ClusterMember {
     /** After this time without a leader, a gateway must have journaled the start of the outage. */
     private static final long OUTAGE_RECORD_TIMEOUT_NS = SECOND_NS;
 
-    private static final long MIN_OUTAGE_NS = 250 * MILLISECOND_NS;
     private static final int RESERVE_BYTES = 64 * 1024;
 
     /** What the process may have only in memory, because its disk was full or failed. */
@@ -59,7 +59,7 @@ final class GatewayMember extends ClusterMember {
     void onIteration() {
         if (!hasState(NodeState.NO_LEADER)) {
             lastLeaderNs = simulator.getNowNs();
-        } else if (simulator.getNowNs() - lastLeaderNs >= MIN_OUTAGE_NS) {
+        } else if (simulator.getNowNs() - lastLeaderNs >= Deadlines.SLOW_ELECTION_NS) {
             outageEndsNs.put(lastLeaderNs, simulator.getNowNs());
         }
         if (!hasRunWithoutDisk()) {

@@ -7,6 +7,7 @@ import io.holdfast.cancel.CopyStore;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldCopiesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -24,9 +25,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class CopySender {
     /** Each batch costs every node an fsync. */
     private static final long SEND_INTERVAL_NS = 50_000_000L;
-
-    /** Part of the 900 ms that a response has after its request became late. */
-    private static final long STORE_TIMEOUT_NS = 300_000_000L;
 
     /** About 8,000 requests, which fit in a new link's send buffer. */
     private static final int MAX_RETAINED_BYTES = 1024 * 1024;
@@ -221,7 +219,8 @@ public final class CopySender {
         boolean needsFallback = needsFallback();
         for (Holder holder : holders) {
             boolean isDue = holder.backlogBatchId != backlog.getBatchId()
-                    || (holder.hasAnsweredSinceBacklog && nowNs - holder.backlogSentNs >= STORE_TIMEOUT_NS);
+                    || (holder.hasAnsweredSinceBacklog
+                            && nowNs - holder.backlogSentNs >= Deadlines.COPY_STORE_TIMEOUT_NS);
             if (isDue && holder.isResponsive() && (needsFallback || !holder.isFallback)) {
                 encodeCopies(requests, backlog.getBatchId(), backlog.getBatchAgeNs(nowNs));
                 if (holder.link.offer(message, 0, copies.limit())) {
@@ -229,7 +228,7 @@ public final class CopySender {
                     holder.backlogSentNs = nowNs;
                     holder.hasAnsweredSinceBacklog = false;
                 }
-            } else if (!isDue && nowNs - holder.backlogSentNs >= STORE_TIMEOUT_NS) {
+            } else if (!isDue && nowNs - holder.backlogSentNs >= Deadlines.COPY_STORE_TIMEOUT_NS) {
                 holder.isLate = true;
             }
         }
@@ -252,14 +251,15 @@ public final class CopySender {
     private boolean confirmBatch(Batch batch, long nowNs) {
         for (Holder holder : holders) {
             if (holder.isAwaited(batch)) {
-                if (nowNs - batch.sentNs() < STORE_TIMEOUT_NS) {
+                if (nowNs - batch.sentNs() < Deadlines.COPY_STORE_TIMEOUT_NS) {
                     return false;
                 }
                 // A holder drops committed copies without an answer.
                 holder.isLate = records.getCommittedPosition() < batch.endPosition();
             }
         }
-        return !reserve.isWriteAwaited(batch.endPosition()) || nowNs - batch.sentNs() >= STORE_TIMEOUT_NS;
+        return !reserve.isWriteAwaited(batch.endPosition())
+                || nowNs - batch.sentNs() >= Deadlines.COPY_STORE_TIMEOUT_NS;
     }
 
     private void updateReleaseLimit() {

@@ -2,6 +2,7 @@ package io.holdfast.gateway.cancel;
 
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -15,8 +16,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * without a leader learns of no handover, and a cancel has no copy before its pending notice.
  */
 final class InputPoller {
-    /** Longer than a request waits for its response. A connection that still has unanswered input is then closed. */
-    private static final long DISCONNECT_TIMEOUT_NS = 1_300_000_000L;
 
     private final CopyPoller copyPoller;
     private final Int2ObjectHashMap<Poll> pollsBySession = new Int2ObjectHashMap<>();
@@ -54,7 +53,7 @@ final class InputPoller {
         if (!poll.isDone && link != null && link.isOpen() && link.getPeerMaxVersion() >= ClusterVersion.V4) {
             query.queryId(logonNs)
                     .sessionId(sessionId)
-                    .mustDisconnect(Messages.toFlag(nowNs - logonNs >= DISCONNECT_TIMEOUT_NS));
+                    .mustDisconnect(Messages.toFlag(nowNs - logonNs >= Deadlines.UNANSWERED_INPUT_TIMEOUT_NS));
             link.offer(query.buffer(), 0, query.limit());
             awaitsGateway = nowNs - poll.deadlineNs < 0;
         }

@@ -10,6 +10,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
@@ -41,9 +42,6 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private static final int MAX_RECORD_WINDOW_BYTES = 512 * 1024;
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
-
-    /** Half of what the matchers take for an outage. */
-    private static final long MIN_OUTAGE_NS = 500_000_000L;
 
     /** More than the order table adds when it rounds a time up. */
     private static final long DAY_START_MARGIN_NS = 1_000;
@@ -248,7 +246,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** After an outage, the leader lets such a gateway's records precede all orders. */
     public void setMayHaveCancels(boolean mayHaveCancels, boolean hasSettlingSessions) {
         // A slow link also delays the commits of a backlog, so only the leader's absence restarts the rounds.
-        if ((isLimitedToRecords ? getLeaderlessNs() : getStallNs()) >= MIN_OUTAGE_NS) {
+        if ((isLimitedToRecords ? getLeaderlessNs() : getStallNs()) >= Deadlines.OUTAGE_PREPARATION_NS) {
             backlog.onOutage();
         }
         // Behind a backlog of other records, the next cancel would be held too.

@@ -3,6 +3,7 @@ package io.holdfast.gateway.cluster;
 import io.holdfast.platform.DelayEstimator;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class MatcherView {
     /** Three missed status intervals. Failover does not depend on it: a new leader announces itself. */
     private static final long SILENCE_TIMEOUT_NS = 250_000_000L;
-
-    /** A leader withdraws its window after 1 s without a batch, and an idle gateway sends one every 250 ms. */
-    private static final long MIN_OUTDATED_ECHO_AGE_NS = 750_000_000L;
 
     /** More in one iteration has waited for this gateway, and would have done so under any leader. */
     private static final int MAX_PROMPT_INPUT_BYTES = 48 * 1024;
@@ -95,7 +93,7 @@ final class MatcherView {
     /** A link that survives a silence or a pause first delivers statuses from its start, whose window may have been withdrawn since. */
     boolean isStatusOutdated(long nowNs) {
         return echoedTimeNs != MatcherStatusDecoder.echoedTimeNsNullValue()
-                && nowNs - echoedTimeNs >= MIN_OUTDATED_ECHO_AGE_NS
+                && nowNs - echoedTimeNs >= Deadlines.WINDOW_VALIDITY_NS
                 && (echoedTimeNs < unheardStatusNs || wasGatewayPaused(nowNs));
     }
 

@@ -6,6 +6,7 @@ import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.ResultTask;
 import io.holdfast.platform.Worker;
+import io.holdfast.protocol.Deadlines;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -21,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
     private static final Pattern NAME_PATTERN = Pattern.compile("witness-(\\d{1,18})-(\\d{1,18})");
-
-    /** Longer than a failover, which must not wait for a deletion, and shorter than the wait for a pending notice. */
-    private static final long MIN_OUTAGE_NS = 500_000_000L;
 
     /** A longer gap between two iterations is a pause of this process, which says nothing about the cluster. */
     private static final long MAX_POLL_GAP_NS = 250_000_000L;
@@ -76,7 +74,7 @@ final class WitnessFile {
             advancedNs = nowNs;
         }
         polledNs = nowNs;
-        if (Math.min(outageNs, nowNs - advancedNs) >= MIN_OUTAGE_NS) {
+        if (Math.min(outageNs, nowNs - advancedNs) >= Deadlines.OUTAGE_PREPARATION_NS) {
             createIfComplete();
         }
     }

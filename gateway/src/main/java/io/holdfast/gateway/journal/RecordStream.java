@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Environment;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.JournalMarkEncoder;
@@ -28,8 +29,7 @@ public final class RecordStream {
     /** Commits may be late because a disk shared with a matcher is busy, and unpaced fsyncs would keep it so. */
     private static final long GROUP_COMMIT_INTERVAL_NS = 40_000_000L;
 
-    private static final long MARK_INTERVAL_NS = 250_000_000L;
-    private static final long MARK_REPEAT_DELAY_NS = 2 * MARK_INTERVAL_NS;
+    private static final long MARK_REPEAT_DELAY_NS = 2 * Deadlines.JOURNAL_MARK_INTERVAL_NS;
     private static final int MAX_UNRELEASED_BYTES = 4 * 1024 * 1024;
     private static final int MAX_BYPASSED_BYTES = 16 * 1024 * 1024;
     private static final long NEVER = Long.MAX_VALUE;
@@ -259,7 +259,7 @@ public final class RecordStream {
         } else if (isBypassed && journal.isFailing(nowNs) && !isCommitLate(nowNs)) {
             journal.writeMark(0);
         } else if (isMarkDue(nowNs)) {
-            nextMarkNs = nowNs + MARK_INTERVAL_NS;
+            nextMarkNs = nowNs + Deadlines.JOURNAL_MARK_INTERVAL_NS;
             journal.writeMark(nextMark);
         }
     }

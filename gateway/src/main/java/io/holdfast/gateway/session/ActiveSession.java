@@ -20,6 +20,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.Reason;
@@ -44,12 +45,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Lets a slow reader reach the Logout of a scheduled reset, after which no resend recovers what it missed. */
     private static final long MAX_RESET_LOGOUT_WAIT_NS = 300_000_000_000L;
-
-    /** After this long without a leader, a Logout does not wait for further reports. */
-    private static final long MAX_ELECTION_NS = 1_000_000_000L;
-
-    /** Longer than most elections, after which no report should wait for a record. */
-    private static final long MIN_OUTAGE_NS = 250_000_000L;
 
     /** A broker that has sent nothing this long after the Logon reply lacks no message before it. */
     private static final long RESEND_REQUEST_TIMEOUT_NS = 1_000_000_000L;
@@ -371,9 +366,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             // The record of a Heartbeat would complete a reset whose reply may never leave.
             protocol.onMessageSent(nowNs);
         } else if (client.getActiveVersion() >= ClusterVersion.V4) {
-            outbound.recordOutage(client.getLeaderlessNs() >= MIN_OUTAGE_NS || client.getStallNs() >= MAX_ELECTION_NS);
+            outbound.recordOutage(client.getLeaderlessNs() >= Deadlines.SLOW_ELECTION_NS
+                    || client.getStallNs() >= Deadlines.MIN_OUTAGE_NS);
         }
-        if (client.getStallNs() >= MAX_ELECTION_NS) {
+        if (client.getStallNs() >= Deadlines.MIN_OUTAGE_NS) {
             protocol.sendDeferredHeartbeats();
         }
         suspension.pollSuspension(nowNs);
@@ -588,7 +584,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean awaitsFinalReports() {
-        return getOpenOrderCount() > 0 && client.getLeaderlessNs() < MAX_ELECTION_NS;
+        return getOpenOrderCount() > 0 && client.getLeaderlessNs() < Deadlines.MIN_OUTAGE_NS;
     }
 
     @Override
@@ -611,7 +607,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean pollUnfinishedAnswers() {
-        return massAnswers.pollUnsentReports(outbound.getReportIndex()) && client.getLeaderlessNs() < MAX_ELECTION_NS;
+        return massAnswers.pollUnsentReports(outbound.getReportIndex())
+                && client.getLeaderlessNs() < Deadlines.MIN_OUTAGE_NS;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
@@ -23,14 +24,6 @@ import java.util.BitSet;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
-    /** Leaves 900 ms of the promised 2 s for the timer scan, the journal's fsync and slow iterations. */
-    private static final long RESPONSE_DEADLINE_NS = 1_100_000_000L;
-
-    /** A leader gets this much time to answer, even if the gateway's own delay has used up the deadline. */
-    private static final long MIN_LEADER_TIME_NS = 400_000_000L;
-
-    /** An election gets this much time, even if the broker's backlog has used up the deadline. */
-    private static final long MIN_ELECTION_TIME_NS = 500_000_000L;
 
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
@@ -259,7 +252,7 @@ final class OrderFlow {
 
     boolean isMassQueryDue() {
         return !massQueries.isEmpty()
-                && clock.getNowNs() - massQueryProgressNs >= RESPONSE_DEADLINE_NS
+                && clock.getNowNs() - massQueryProgressNs >= Deadlines.RESPONSE_DEADLINE_NS
                 && hasWaitedForLeader(massQueryProgressWaitClockNs + MASS_QUERY_POLL_DELAY_NS);
     }
 
@@ -279,8 +272,8 @@ final class OrderFlow {
 
     private boolean hasWaitedForLeader(long startWaitClockNs) {
         return client.getLeaderLink() == null
-                ? client.getLeaderlessNs() >= MIN_ELECTION_TIME_NS
-                : client.getWaitClockNs() - startWaitClockNs >= MIN_LEADER_TIME_NS;
+                ? client.getLeaderlessNs() >= Deadlines.MIN_ELECTION_WAIT_NS
+                : client.getWaitClockNs() - startWaitClockNs >= Deadlines.MIN_LEADER_WAIT_NS;
     }
 
     /**
@@ -289,9 +282,9 @@ final class OrderFlow {
      */
     static long computeMaxWaitNs(long leaderlessNs) {
         return Math.clamp(
-                RESPONSE_DEADLINE_NS - (leaderlessNs - RESPONSE_DEADLINE_NS) / WAIT_DECAY_DIVISOR,
+                Deadlines.RESPONSE_DEADLINE_NS - (leaderlessNs - Deadlines.RESPONSE_DEADLINE_NS) / WAIT_DECAY_DIVISOR,
                 0,
-                RESPONSE_DEADLINE_NS);
+                Deadlines.RESPONSE_DEADLINE_NS);
     }
 
     /** Drops every request. For a fenced epoch, whose requests the cluster ignores. */

@@ -3,6 +3,7 @@ package io.holdfast.gateway.session;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.cluster.Recipient;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SubscribeEncoder;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ReportSubscription {
     private static final int NO_LEADER = -1;
 
-    /** Longer than most elections. The replica is selected again at this interval, because it may lag or drop the stream. */
-    private static final long REPLICA_INTERVAL_NS = 250_000_000L;
+    /** The replica is selected again at this interval, because it may lag or drop the stream. */
+    private static final long REPLICA_INTERVAL_NS = Deadlines.SLOW_ELECTION_NS;
 
     private final UnsafeBuffer buffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + SubscribeEncoder.BLOCK_LENGTH]);

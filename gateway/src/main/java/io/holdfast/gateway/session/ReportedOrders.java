@@ -11,6 +11,7 @@ import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.gateway.order.RefusedReplaces;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
@@ -31,9 +32,6 @@ final class ReportedOrders implements Fetch {
     private static final long FINISHED_ORDERS_TIMEOUT_NS = 250_000_000L;
 
     private static final long RELOAD_INTERVAL_NS = 250_000_000L;
-
-    /** Counts from a request's arrival, and leaves 750 ms for its response. */
-    private static final long LOOKUP_TIMEOUT_NS = 1_250_000_000L;
 
     private final LoopClock clock;
     private final FetchScheduler fetches;
@@ -180,7 +178,7 @@ final class ReportedOrders implements Fetch {
                 session,
                 outbound,
                 origClOrdId,
-                arrivalNs + LOOKUP_TIMEOUT_NS,
+                arrivalNs + Deadlines.ORDER_LOOKUP_TIMEOUT_NS,
                 order -> orderTracker.loadOrder(cache, order, 0, clock.getNowNs()));
         if (origClOrdId.isEmpty() || !next.isNeeded()) {
             return false;

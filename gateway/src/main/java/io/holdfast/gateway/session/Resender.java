@@ -8,6 +8,7 @@ import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
@@ -26,9 +27,6 @@ import org.agrona.MutableDirectBuffer;
 final class Resender implements Fetch {
     private static final int MAX_QUEUED_RANGES = 16;
     private static final int MAX_SHORT_RANGE_LENGTH = 64;
-
-    /** New messages pass between a resend's batches after this long, so that a late response is still within 2 s. */
-    private static final long MAX_BARRIER_NS = 600_000_000L;
 
     private final FetchScheduler fetches;
     private final Metrics.Counter resentMessages;
@@ -146,7 +144,7 @@ final class Resender implements Fetch {
     /** Returns the output position from which new messages must wait for the resend. */
     long getBarrierPosition(long nowNs) {
         Range range = ranges.peek();
-        return range == null || range.isUnrequested || nowNs - range.requestedNs >= MAX_BARRIER_NS
+        return range == null || range.isUnrequested || nowNs - range.requestedNs >= Deadlines.RESEND_BARRIER_TIMEOUT_NS
                 ? Long.MAX_VALUE
                 : range.outputPosition;
     }

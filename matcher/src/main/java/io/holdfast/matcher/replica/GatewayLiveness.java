@@ -1,5 +1,6 @@
 package io.holdfast.matcher.replica;
 
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
@@ -33,7 +34,7 @@ public final class GatewayLiveness {
     private long runningTimeNs;
     private long lastIterationNs;
     private long staleInputEndNs;
-    private long lastBatchNs = -GatewayLossGate.MIN_OUTAGE_NS;
+    private long lastBatchNs = -Deadlines.MIN_OUTAGE_NS;
     private long outageEndNs;
 
     /** By gateway: the running time of its last applied batch. */
@@ -199,7 +200,7 @@ public final class GatewayLiveness {
     }
 
     boolean isInOutage() {
-        return runningTimeNs - lastBatchNs >= GatewayLossGate.MIN_OUTAGE_NS;
+        return runningTimeNs - lastBatchNs >= Deadlines.MIN_OUTAGE_NS;
     }
 
     private LossReports getLossReports(int clientId) {

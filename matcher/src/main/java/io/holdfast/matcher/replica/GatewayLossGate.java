@@ -3,6 +3,7 @@ package io.holdfast.matcher.replica;
 import io.holdfast.engine.Engine;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -12,8 +13,6 @@ import java.util.stream.IntStream;
  * fired. It then lets the outage's held cancels and disconnects go first. Otherwise new requests would trade with orders whose cancellation is overdue.
  */
 public final class GatewayLossGate {
-    /** Each gateway commits four entries a second, so this long without one is an outage. */
-    static final long MIN_OUTAGE_NS = 1_000_000_000L;
 
     /** What a ClientLost may take after the timeout. It bounds how long a leader keeps the gate closed. */
     private static final long COMMIT_TIMEOUT_NS = 1_000_000_000L;
@@ -40,7 +39,7 @@ public final class GatewayLossGate {
         overdueCancels = new OverdueCancelTracker(
                 liveness, clientId -> engine.getSessions().getLastRequestNumber(clientId), this::getLossTimeoutNs);
         checkNs = nowNs - CHECK_INTERVAL_NS;
-        entryNs = nowNs - MIN_OUTAGE_NS;
+        entryNs = nowNs - Deadlines.MIN_OUTAGE_NS;
     }
 
     public int getMaxWindowBytes() {
@@ -64,7 +63,7 @@ public final class GatewayLossGate {
         }
         checkNs = nowNs;
         long newEntryIndex = Math.max(entryIndex + 1, replica.getLastEntryIndex());
-        if (nowNs - entryNs >= MIN_OUTAGE_NS || !replica.isServing()) {
+        if (nowNs - entryNs >= Deadlines.MIN_OUTAGE_NS || !replica.isServing()) {
             outageEndNs = nowNs;
             overdueCancels.startWaiting(newEntryIndex, nowNs);
         } else if (liveness.isInOutage()) {

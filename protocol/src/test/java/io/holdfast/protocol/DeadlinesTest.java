@@ -1,0 +1,51 @@
+package io.holdfast.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DeadlinesTest {
+    @Test
+    void gatewayPreparesForAnOutageAfterAnElectionAndBeforeTheMatchersDeclareOne() {
+        assertThat(Deadlines.OUTAGE_PREPARATION_NS)
+                .isStrictlyBetween(Deadlines.SLOW_ELECTION_NS, Deadlines.MIN_OUTAGE_NS);
+    }
+
+    @Test
+    void gatewayPreparesForAnOutageBeforeItsFirstLateResponse() {
+        assertThat(Deadlines.OUTAGE_PREPARATION_NS).isLessThanOrEqualTo(Deadlines.MIN_ELECTION_WAIT_NS);
+    }
+
+    /** The last commit before a grant can be one journal mark old. */
+    @Test
+    void windowExpiresBeforeTheLeaderWithdrawsIt() {
+        assertThat(Deadlines.JOURNAL_MARK_INTERVAL_NS + Deadlines.WINDOW_VALIDITY_NS)
+                .isLessThanOrEqualTo(Deadlines.MIN_OUTAGE_NS);
+    }
+
+    /** Only after an outage does the leader let held cancels precede new orders. */
+    @Test
+    void stallThatHoldsACancelIsAnOutage() {
+        assertThat(Deadlines.MIN_OUTAGE_NS).isLessThan(Deadlines.RESPONSE_DEADLINE_NS);
+    }
+
+    @Test
+    void minimumWaitsDoNotExtendTheDeadlineOfAPromptlyReadRequest() {
+        assertThat(Math.max(Deadlines.MIN_LEADER_WAIT_NS, Deadlines.MIN_ELECTION_WAIT_NS))
+                .isLessThan(Deadlines.RESPONSE_DEADLINE_NS);
+    }
+
+    @Test
+    void connectionStaysOpenUntilItsRequestsHaveLateResponses() {
+        assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS)
+                .isStrictlyBetween(Deadlines.RESPONSE_DEADLINE_NS, Deadlines.UNANSWERED_INPUT_TIMEOUT_NS);
+    }
+
+    /** A late response waits for its copies and for a resend at the same time. */
+    @Test
+    void lateResponseLeavesWithinThePromisedTime() {
+        long delayNs = Math.max(Deadlines.COPY_STORE_TIMEOUT_NS, Deadlines.RESEND_BARRIER_TIMEOUT_NS);
+
+        assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+    }
+}
