@@ -1,6 +1,7 @@
 package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewaySettings;
@@ -15,6 +16,8 @@ import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.options.TrafficShape;
+import io.holdfast.loadgen.report.LoadResult;
+import io.holdfast.loadgen.report.OutageImpact;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.link.LinkTransport;
@@ -90,6 +93,26 @@ final class Scenarios {
         simulation.cluster.waitUntil(
                 "a new leader exists", () -> simulation.cluster.findLeader().isPresent());
         return unansweredCount;
+    }
+
+    /** Pauses every matcher for {@code outageNs}. Every disk stays slow until the load ends. */
+    static OutageImpact runOutageWithSlowDisks(Simulation simulation, long outageNs, long diskLatencyNs) {
+        simulation.runWithFaults(() -> {
+            long endNs =
+                    simulation.simulator.getNowNs() + simulation.load.duration().toNanos();
+            simulation.cluster.members.forEach(member -> member.node.getDisk().setExtraLatencyNs(diskLatencyNs));
+            simulation.simulator.runFor(500 * MILLISECOND_NS);
+            simulation.cluster.matchers.forEach(matcher -> matcher.node.pause());
+            simulation.simulator.runFor(outageNs);
+            simulation.cluster.matchers.forEach(matcher -> matcher.node.resume());
+            simulation.simulator.runFor(endNs - simulation.simulator.getNowNs());
+        });
+        assertThat(simulation.report.getFailures()).isEmpty();
+        List<OutageImpact> outages = LoadResult.analyzeRecordings(
+                        List.of(simulation.getRecording()), simulation.load.check())
+                .outages();
+        assertThat(outages).hasSize(1);
+        return outages.getFirst();
     }
 
     static List<Event> listEvents(SessionHistory history, Predicate<Event> filter) {

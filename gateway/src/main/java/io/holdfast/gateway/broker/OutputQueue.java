@@ -75,6 +75,11 @@ public final class OutputQueue {
         return messages.getSize() < socket.getBudget().limitSize(usualMaxBytes);
     }
 
+    /** Returns the part of the backlog before the first hold, as of the last flush. */
+    public int getReleasedBacklogBytes() {
+        return (int) (getReleasedEnd() - messages.getHead());
+    }
+
     /** Tells whether the buffer budget has room for a batch of resent or missed messages. */
     public boolean hasBulkCapacity() {
         return !socket.getBudget().isExhausted();
@@ -215,13 +220,14 @@ public final class OutputQueue {
 
     /** Drops the holds that are released and returns the position of the first that is not. */
     private long releaseHolds(long releasedStreamPosition) {
-        while (!holds.isEmpty()) {
-            if (getAwaitedPosition() > releasedStreamPosition) {
-                return holds.getBuffer().getLong(holds.getHeadOffset());
-            }
+        while (!holds.isEmpty() && getAwaitedPosition() <= releasedStreamPosition) {
             holds.consume(HOLD_LENGTH);
         }
-        return messages.getTail();
+        return getReleasedEnd();
+    }
+
+    private long getReleasedEnd() {
+        return holds.isEmpty() ? messages.getTail() : holds.getBuffer().getLong(holds.getHeadOffset());
     }
 
     private boolean write(ByteQueue queue, long limit, long nowNs) {

@@ -5,9 +5,17 @@ import io.holdfast.gateway.journal.RecordStream;
 
 /** Paces one session's output: writes the queue to the socket, and pauses reports and input while it is backlogged. */
 final class SessionOutput {
-    private static final int PAUSE_BACKLOG_BYTES = 128 * 1024;
-    private static final int RESUME_BACKLOG_BYTES = 32 * 1024;
+    private static final int PAUSE_RELEASED_BYTES = 128 * 1024;
+    private static final int RESUME_RELEASED_BYTES = 32 * 1024;
     private static final int MAX_INPUT_BACKLOG_BYTES = 1024 * 1024;
+
+    /**
+     * These two also count the output that waits for a commit. That must stop the input before it stops the reports: a request
+     * whose report is paused gets a pending notice, which waits for a commit too, and so would prolong the pause.
+     */
+    private static final int PAUSE_BACKLOG_BYTES = 2 * MAX_INPUT_BACKLOG_BYTES;
+
+    private static final int RESUME_BACKLOG_BYTES = 3 * MAX_INPUT_BACKLOG_BYTES / 2;
     private static final int LEASE_RESERVE_DIVISOR = 16;
 
     private final RecordStream records;
@@ -62,7 +70,7 @@ final class SessionOutput {
     }
 
     boolean isBacklogged() {
-        return !queue.isBacklogBelow(PAUSE_BACKLOG_BYTES) && !hasLogonCapacity();
+        return !isBacklogBelow(PAUSE_RELEASED_BYTES, PAUSE_BACKLOG_BYTES) && !hasLogonCapacity();
     }
 
     boolean isDrained() {
@@ -107,7 +115,7 @@ final class SessionOutput {
     }
 
     void resumeReportsIfCaughtUp() {
-        if (isPaused() && (queue.isBacklogBelow(RESUME_BACKLOG_BYTES) || hasLogonCapacity())) {
+        if (isPaused() && (isBacklogBelow(RESUME_RELEASED_BYTES, RESUME_BACKLOG_BYTES) || hasLogonCapacity())) {
             subscription.openAt(getNextReportIndex());
         }
     }
@@ -148,6 +156,10 @@ final class SessionOutput {
             outbound.appendWatermarkIfChanged();
         }
         queue.shrink();
+    }
+
+    private boolean isBacklogBelow(int maxReleasedBytes, int maxTotalBytes) {
+        return queue.getReleasedBacklogBytes() < maxReleasedBytes && queue.isBacklogBelow(maxTotalBytes);
     }
 
     private boolean hasLogonCapacity() {
