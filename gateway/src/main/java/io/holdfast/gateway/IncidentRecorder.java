@@ -61,10 +61,14 @@ final class IncidentRecorder {
         } else if (phase == Phase.UNAVAILABLE && stallNs < Deadlines.MIN_OUTAGE_NS) {
             phase = Phase.RECOVERING;
             resumedNs = nowNs;
+            lateResponseCount = countLateResponses();
             lastLateResponseNs = nowNs;
             recordOutage(HistoryEvent.ofEpochNanos(startEpochNs).addDuration("duration", nowNs - startNs));
         } else if (phase == Phase.RECOVERING) {
             continueRecovery(nowNs);
+        } else if (phase == Phase.SERVING && stallNs < Deadlines.MIN_LEADER_WAIT_NS) {
+            // The late responses of an overload belong to no outage.
+            initialLateResponseCount = countLateResponses();
         }
         if (client.getLeaderLink() != null) {
             lastLeaderLink = client.getLeaderLink();
@@ -72,24 +76,38 @@ final class IncidentRecorder {
     }
 
     private void startOutage(long nowNs, long ageNs, String cause) {
+        if (phase == Phase.RECOVERING) {
+            endRecovery();
+        }
         phase = Phase.UNAVAILABLE;
         startNs = nowNs - ageNs;
         startEpochNs = clock.getEpochNanos() - ageNs;
         recordOutage(HistoryEvent.ofEpochNanos(startEpochNs).addField("cause", cause));
     }
 
+    /**
+     * After a long outage no request is waiting, so none becomes late for a response deadline, however large the backlog. Only a
+     * longer time without a late response shows that the cluster answers again.
+     */
     private void continueRecovery(long nowNs) {
-        long count = metrics.unavailableRejects.getValue() + metrics.pendingNotices.getValue();
-        if (count != lateResponseCount) {
-            lateResponseCount = count;
+        if (countLateResponses() != lateResponseCount) {
+            lateResponseCount = countLateResponses();
             lastLateResponseNs = nowNs;
-        } else if (nowNs - lastLateResponseNs >= Deadlines.MIN_OUTAGE_NS) {
-            phase = Phase.SERVING;
-            recordOutage(HistoryEvent.ofEpochNanos(startEpochNs)
-                    .addDuration("recovery", lastLateResponseNs - resumedNs)
-                    .addField("late_responses", count - initialLateResponseCount));
-            initialLateResponseCount = count;
+        } else if (nowNs - lastLateResponseNs >= Deadlines.MAX_RESPONSE_TIME_NS && !client.isLimitedToRecords()) {
+            endRecovery();
         }
+    }
+
+    private void endRecovery() {
+        phase = Phase.SERVING;
+        recordOutage(HistoryEvent.ofEpochNanos(startEpochNs)
+                .addDuration("recovery", lastLateResponseNs - resumedNs)
+                .addField("late_responses", lateResponseCount - initialLateResponseCount));
+        initialLateResponseCount = lateResponseCount;
+    }
+
+    private long countLateResponses() {
+        return metrics.unavailableRejects.getValue() + metrics.pendingNotices.getValue();
     }
 
     private String describeCause(Link leaderLink, long pauseNs) {
