@@ -36,6 +36,9 @@ class LateReportScenarioTest {
     /** Their reports exceed the 128 KiB of output at which a gateway pauses a session's reports. */
     private static final int BACKLOG_ORDER_COUNT = 1000;
 
+    /** Their reports exceed the 2 MiB at which it pauses them behind a held message. */
+    private static final int HELD_BACKLOG_ORDER_COUNT = 12_000;
+
     private Simulator simulator;
     private MatcherMember matcher;
     private GatewayMember gateway;
@@ -113,8 +116,8 @@ class LateReportScenarioTest {
         sendOrder("first");
         simulator.runFor(200 * MILLISECOND_NS);
         long deadlineNs = simulator.getNowNs() + RESPONSE_TIMEOUT_NS;
-        sendBacklogOrders();
-        waitUntil(() -> matcher.getGauge("resting_orders") == 1 + BACKLOG_ORDER_COUNT);
+        sendOrders(HELD_BACKLOG_ORDER_COUNT);
+        waitUntil(() -> matcher.getGauge("resting_orders") == 1 + HELD_BACKLOG_ORDER_COUNT);
 
         // The notice for the first order is held, since neither its commit nor its journal write completes.
         relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID, RequestBatchEncoder.TEMPLATE_ID);
@@ -125,8 +128,8 @@ class LateReportScenarioTest {
         simulator.runFor(deadlineNs - simulator.getNowNs());
 
         int reportCount = broker.listMessages("150=0").size();
-        assertThat(reportCount).isBetween(2, BACKLOG_ORDER_COUNT);
-        assertThat(broker.listMessages("150=A")).hasSize(1 + (1 + BACKLOG_ORDER_COUNT - reportCount));
+        assertThat(reportCount).isBetween(2, HELD_BACKLOG_ORDER_COUNT);
+        assertThat(broker.listMessages("150=A")).hasSize(1 + (1 + HELD_BACKLOG_ORDER_COUNT - reportCount));
     }
 
     @Test
@@ -242,7 +245,11 @@ class LateReportScenarioTest {
     }
 
     private void sendBacklogOrders() {
-        for (int index = 0; index < BACKLOG_ORDER_COUNT; index++) {
+        sendOrders(BACKLOG_ORDER_COUNT);
+    }
+
+    private void sendOrders(int orderCount) {
+        for (int index = 0; index < orderCount; index++) {
             sendOrder("order-" + index);
         }
     }
