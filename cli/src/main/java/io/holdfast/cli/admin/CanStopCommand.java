@@ -85,7 +85,10 @@ public final class CanStopCommand extends AdminCommand {
     static Optional<String> checkMatcher(
             Membership membership, ClusterStatus status, NodeStatus leader, NodeId matcher) {
         int currentSet = status.nodes().stream()
-                .filter(node -> node.isMatcher() && node.isServing() && isCurrent(node, leader))
+                .filter(node -> node.isMatcher()
+                        && node.isServing()
+                        && !node.hasInvalidCertificate()
+                        && isCurrent(node, leader))
                 .mapToInt(node -> Membership.toSet(node.node().index()))
                 .sum();
         int healthySet = currentSet & leader.healthyMatcherSet();
@@ -141,13 +144,13 @@ public final class CanStopCommand extends AdminCommand {
         }
         return status.listGateways().stream()
                 .filter(other -> !other.node().equals(gateway) && !other.acceptsLogons())
-                .map(NodeStatus::node)
-                .filter(other -> requiredGateways.contains(other) || !unknownNames.isEmpty())
+                .filter(other -> requiredGateways.contains(other.node()) || !unknownNames.isEmpty())
                 .findFirst()
-                .map(other -> requiredGateways.contains(other)
-                        ? other + ", the other address of some of its sessions, accepts no Logon"
-                        : other + " accepts no Logon, and " + BrokersFile.FILE_NAME
-                                + " does not give the other address of "
-                                + unknownNames.iterator().next());
+                .map(other -> (requiredGateways.contains(other.node())
+                                ? other.node() + ", the other address of some of its sessions, accepts no Logon"
+                                : other.node() + " accepts no Logon, and " + BrokersFile.FILE_NAME
+                                        + " does not give the other address of "
+                                        + unknownNames.iterator().next())
+                        + (other.note() == null ? "" : " (" + other.note() + ")"));
     }
 }

@@ -32,6 +32,14 @@ class CanStopCommandTest {
                 .contains("the other matchers would be no majority without matcher-2");
     }
 
+    @Test
+    void countsNoMatcherWithAnInvalidCertificate() {
+        String note = "the link_tls certificate has expired";
+
+        assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, note, COMMIT_INDEX)))
+                .contains("the other matchers would be no majority without matcher-2");
+    }
+
     /** A gateway's FIX port equals its ID. Any may be a session's backup, be down, or serve without answering the command. */
     @Test
     void approvedStopOfGatewayStrandsNoSession() {
