@@ -74,6 +74,13 @@ select_jvm_options() {
       skip_optimization platform.simulation loadgen gateway fix
       use_huge_pages
       ;;
+    learner)
+      # The heap holds the feed's replay buffer, its subscribers' backlogs, and about 100 bytes for each resting order.
+      add_node_options 256m 1g 4g
+      skip_optimization platform.simulation loadgen gateway
+      use_huge_pages
+      reserve_file_descriptors
+      ;;
     gateway)
       # Growing the heap stalls the allocating thread for 20 to 300 ms, so neither garbage nor an outage's queues may
       # make it grow. Below 1 GiB, ZGC's medium pages are 16 MiB instead of 32. See journal/decisions/response-deadline.md.
@@ -95,7 +102,7 @@ select_jvm_options() {
       # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/measurements/tls.md.
       [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;
-    export | audit | backup | verify-backup | restore) jvm_options+=(-XX:+UseSerialGC) ;;
+    export | audit | backup | verify-backup | restore | watch) jvm_options+=(-XX:+UseSerialGC) ;;
     *) jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
   # The last value of an option wins.

@@ -63,6 +63,10 @@ public final class MarketDataService {
         fixLoop.execute(() -> fixServer.defineSession(definition));
     }
 
+    public void removeSessions() {
+        fixLoop.execute(fixServer::removeSessions);
+    }
+
     /**
      * Passes the book events on. It ends every iteration of the engine's loop.
      *

@@ -7,7 +7,11 @@ import io.holdfast.marketdata.QuickFixSubscriber.Level;
 import io.holdfast.marketdata.client.RestingOrder;
 import io.holdfast.marketdata.sbe.Side;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -216,6 +220,40 @@ class FixPortTest {
 
         venue.learner.isConnected = true;
         subscribers.forEach(subscriber -> waitForMessage(subscriber, "A", 2));
+    }
+
+    @Test
+    void subscriberThatDoesNotReadIsDisconnectedAndOthersAreServed() throws ConfigError, IOException {
+        QuickFixSubscriber other = logOn(1);
+        other.sendMessage(createRequest("id", '1', 0, "01", TestLog.SYMBOLS));
+        String symbol = TestLog.SYMBOLS.getLast();
+        Message logon = new Message();
+        logon.getHeader().setString(35, "A");
+        Map.of(98, "0", 108, "120", 141, "Y", 553, TestLog.getSenderCompId(0), 554, TestLog.PASSWORD)
+                .forEach(logon::setString);
+        try (Socket socket = new Socket(venue.feed.host(), venue.feed.fixPort())) {
+            writeMessage(socket, logon, 1);
+            for (int seqNum = 2; seqNum < 200; seqNum++) {
+                writeMessage(socket, createRequest("id" + seqNum, '1', 0, "2", List.of(symbol)), seqNum);
+            }
+            venue.waitUntil(() -> {
+                venue.log.addOrder(0, symbol, TestLog.BUY, 10, 2);
+                venue.log.addOrder(1, symbol, TestLog.SELL, 10, 1);
+                venue.log.commitEntry();
+                return venue.learner.getCounterValue("feed_fix_disconnects", "slow_reader") == 1;
+            });
+        }
+
+        venue.finishSweeps();
+        waitForLevels(other, "id", Integer.MAX_VALUE, "01");
+        assertThat(other.listMessages("A")).hasSize(1);
+    }
+
+    private static void writeMessage(Socket socket, Message message, int seqNum) throws IOException {
+        Map.of(8, "FIX.4.4", 49, TestLog.getSenderCompId(0), 56, "VENUE", 34, String.valueOf(seqNum))
+                .forEach(message.getHeader()::setString);
+        message.getHeader().setUtcTimeStamp(52, LocalDateTime.now(ZoneOffset.UTC));
+        socket.getOutputStream().write(message.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     private QuickFixSubscriber logOn(int sessionIndex) throws ConfigError {

@@ -271,7 +271,7 @@ class SimulatedFeedTest {
         simulator
                 .addNode(
                         "subscriber-" + simulator.getNodes().size(),
-                        environment -> new FeedClient(environment, environment.getNetwork(), feeds, subscriber))
+                        environment -> new FeedClient(environment, null, feeds, subscriber))
                 .start();
         return subscriber;
     }

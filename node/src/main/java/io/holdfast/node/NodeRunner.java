@@ -43,8 +43,7 @@ final class NodeRunner {
 
     /** Returns the exit code. An error before the node has started is thrown instead. */
     static int runNode(ClusterConfig config, NodeId nodeId, Path dataDirectory, Function<Environment, Node> factory) {
-        boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
-        long spinNs = (isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).toNanos();
+        long spinNs = getSpinTime(config, nodeId).toNanos();
         boolean hasCorePerThread = MachineProfile.detectProfile(config.matchers(), config.gateways())
                 .hasCorePerThread();
         EventLoop.Options options =
@@ -70,7 +69,7 @@ final class NodeRunner {
             if (config.compressesLinks()) {
                 SnapshotReader.loadCompressionLibrary();
             }
-            if (!isMatcher) {
+            if (nodeId.kind() == NodeId.Kind.GATEWAY) {
                 loop.enablePollPacing();
             }
             Node node = factory.apply(loop);
@@ -102,6 +101,15 @@ final class NodeRunner {
         }
     }
 
+    /** No order waits for a learner, so it takes no core from the other nodes of its host. */
+    private static Duration getSpinTime(ClusterConfig config, NodeId nodeId) {
+        return switch (nodeId.kind()) {
+            case MATCHER -> config.matcherSpinTime();
+            case GATEWAY -> config.gatewaySpinTime();
+            default -> Duration.ZERO;
+        };
+    }
+
     private static void addVersionMetrics(Metrics metrics, ClusterConfig config) {
         metrics.addGauge("release", "1, with the release that this node runs.", "version", ReleaseVersion.getVersion())
                 .setValue(1);
@@ -112,7 +120,7 @@ final class NodeRunner {
     /** A gateway gives up spinning when other processes need its core. The few matchers keep it. */
     private static void placeThreads(ClusterConfig config, NodeId nodeId, EventLoop loop, Node node) {
         boolean isMatcher = nodeId.kind() == NodeId.Kind.MATCHER;
-        if ((isMatcher ? config.matcherSpinTime() : config.gatewaySpinTime()).isZero()) {
+        if (getSpinTime(config, nodeId).isZero()) {
             return;
         }
         String host = isMatcher

@@ -2,6 +2,7 @@ package io.holdfast.testbed;
 
 import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.config.file.SessionsFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.control.TlsFiles;
@@ -77,6 +78,20 @@ public final class TemporaryCluster implements AutoCloseable {
 
     public List<NodeId> listGateways() {
         return nodes.getConfig().listNodes(NodeId.Kind.GATEWAY);
+    }
+
+    public List<NodeId> listLearners() {
+        return nodes.getConfig().listNodes(NodeId.Kind.LEARNER);
+    }
+
+    /** Changes sessions.csv, so it must precede the first start. */
+    public void enableCancelOnDisconnect() {
+        Path file = nodes.getClusterFile().sessionsPath();
+        SessionsFile.writeSessions(
+                file,
+                SessionsFile.readSessions(file).stream()
+                        .map(session -> SessionsFile.replaceColumn(session, "cancel_on_disconnect", "true"))
+                        .toList());
     }
 
     public VenueDescription readVenue() {

@@ -78,16 +78,17 @@ public final class TestbedOptions {
     }
 
     /** Creates a cluster whose cluster.toml ends with {@code settings}, and starts nothing. */
-    public TemporaryCluster createCluster(String settings) {
+    public TemporaryCluster createCluster(String settings, int learnerCount) {
         TemporaryCluster cluster = new TemporaryCluster(
                 parentDirectory,
                 new ClusterPlan(
-                        matcherCount,
-                        gatewayCount,
-                        sessionCount,
-                        Math.min(firmCount, sessionCount),
-                        symbolCount,
-                        selectBasePort()),
+                                matcherCount,
+                                gatewayCount,
+                                sessionCount,
+                                Math.min(firmCount, sessionCount),
+                                symbolCount,
+                                selectBasePort())
+                        .withLearnerCount(learnerCount),
                 settings + (usesControls ? ControlFiles.createSettings() : ""),
                 usesTls);
         if (usesControls) {

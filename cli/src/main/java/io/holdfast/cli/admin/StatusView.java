@@ -86,15 +86,16 @@ final class StatusView {
     private Row createNodeRow(NodeStatus node) {
         boolean isReachable = node.state() != null;
         boolean isLiveMatcher = isReachable && node.isMatcher();
-        boolean isLiveGateway = isReachable && !node.isMatcher();
+        boolean isLiveGateway = isReachable && node.isGateway();
+        boolean isLiveReplica = isReachable && !node.isGateway();
         Optional<Long> lag = status.findLeader()
                 .map(leader -> Math.max(0, leader.commitIndex() - Math.min(node.appliedIndex(), node.durableIndex())));
         return new Row()
                 .addValue("name", node.node().toString())
                 .addValue("state", node.getStateName())
                 .addValue("term", isReachable ? node.term() : null)
-                .addValue("applied_index", isLiveMatcher ? node.appliedIndex() : null)
-                .addValue("lag_entries", isLiveMatcher ? lag.orElse(null) : null)
+                .addValue("applied_index", isLiveReplica ? node.appliedIndex() : null)
+                .addValue("lag_entries", isLiveReplica ? lag.orElse(null) : null)
                 .addValue("clock_skew_ms", isLiveMatcher ? TimeUnit.NANOSECONDS.toMillis(node.clockSkewNs()) : null)
                 .addValue("max_version", isReachable ? node.maxVersion() : null)
                 .addValue("sessions", isLiveGateway ? node.sessionCount() : null)

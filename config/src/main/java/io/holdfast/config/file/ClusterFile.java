@@ -4,8 +4,10 @@ import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.ControlDefinitions;
+import io.holdfast.config.FeedEntry;
 import io.holdfast.config.FirmDefinition;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MachineProfile;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.SessionDefinition;
@@ -111,6 +113,28 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
 
     public List<BrokerEntry> readBrokers() {
         return BrokersFile.readBrokers(getBrokersPath(), config.listNodes(NodeId.Kind.GATEWAY));
+    }
+
+    /** Returns the rows of feeds.csv, of which there must be at least one. */
+    public List<FeedEntry> readFeeds() {
+        Path feedsPath = path.resolveSibling(FeedsFile.FILE_NAME);
+        requireLearners();
+        List<FeedEntry> feeds = FeedsFile.readFeeds(feedsPath);
+        if (feeds.isEmpty()) {
+            throw new ConfigException(feedsPath, "has no rows");
+        }
+        return feeds;
+    }
+
+    public List<LearnerConfig> requireLearners() {
+        if (config.learners().isEmpty()) {
+            throw new ConfigException(path, "has no [[learner]], and only learners publish market data");
+        }
+        return config.learners();
+    }
+
+    public Path getSubscribersPath() {
+        return path.resolveSibling(SubscribersFile.FILE_NAME);
     }
 
     public Path getBrokersPath() {

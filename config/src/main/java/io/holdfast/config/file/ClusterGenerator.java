@@ -91,6 +91,13 @@ public final class ClusterGenerator {
                         .flatMap(nodes -> nodes)
                         .toList());
         writeSessions(directory, plan, gateways);
+        if (!learners.isEmpty()) {
+            SubscribersFile.addSubscriber(
+                    directory.resolve(SubscribersFile.FILE_NAME),
+                    SubscribersFile.FIRST_USERNAME,
+                    learners,
+                    directory.resolve(FeedsFile.FILE_NAME));
+        }
         InstrumentsFile.writeInstruments(
                 directory.resolve(ClusterFile.INSTRUMENTS_FILE_NAME),
                 IntStream.range(0, plan.symbolCount())

@@ -158,7 +158,7 @@ public final class SessionsFile {
                 dropCopy == DropCopyScope.VENUE);
     }
 
-    private static PasswordHash parsePasswordHash(Fields row) {
+    static PasswordHash parsePasswordHash(Fields row) {
         try {
             return PasswordHash.parseHash(row.getText("password_hash"));
         } catch (IllegalArgumentException e) {

@@ -39,7 +39,7 @@ public record ClusterStatus(List<NodeStatus> nodes) {
     }
 
     public List<NodeStatus> listGateways() {
-        return nodes.stream().filter(node -> !node.isMatcher()).toList();
+        return nodes.stream().filter(NodeStatus::isGateway).toList();
     }
 
     /** Returns whether there is a leader and every gateway follows it. */

@@ -44,15 +44,19 @@ public record NodeStatus(
             NodeState.CANDIDATE,
             NodeState.LEADER,
             NodeState.READY,
-            NodeState.NO_LEADER);
+            NodeState.NO_LEADER,
+            NodeState.LEARNER);
 
     public static String formatState(NodeState state) {
         return state.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    /** Returns whether a node in {@code state} does its part in accepting orders. */
+    /** Returns whether a node in {@code state} does its part in accepting orders or publishing market data. */
     public static boolean isServing(@Nullable NodeState state) {
-        return state == NodeState.LEADER || state == NodeState.FOLLOWER || state == NodeState.READY;
+        return state == NodeState.LEADER
+                || state == NodeState.FOLLOWER
+                || state == NodeState.READY
+                || state == NodeState.LEARNER;
     }
 
     static NodeStatus createUnreachable(NodeId node, String failure) {
@@ -105,6 +109,10 @@ public record NodeStatus(
 
     public boolean isMatcher() {
         return node.kind() == NodeId.Kind.MATCHER;
+    }
+
+    public boolean isGateway() {
+        return node.kind() == NodeId.Kind.GATEWAY;
     }
 
     public boolean isServing() {

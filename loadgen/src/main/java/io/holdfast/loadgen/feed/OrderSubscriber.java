@@ -14,7 +14,6 @@ import io.holdfast.marketdata.wire.FeedMessages;
 import io.holdfast.marketdata.wire.FeedPosition;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
-import io.holdfast.platform.Network;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import javax.net.ssl.SSLContext;
 import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -45,21 +45,21 @@ final class OrderSubscriber implements Subscriber, FeedClient.Listener {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final CRC32C checksum = new CRC32C();
     private final AtomicLong messageCount = new AtomicLong();
+    private final AtomicLong maxSilenceNs = new AtomicLong();
     private FeedPosition snapshotPosition = new FeedPosition("", 0);
     private boolean isSubscribed;
     private int snapshotCount;
     private long lastBatchNs = Long.MAX_VALUE;
-    private long maxSilenceNs;
 
     OrderSubscriber(
             SubscriberRecord record,
             Environment environment,
-            Network network,
+            @Nullable SSLContext tlsContext,
             List<FeedEntry> feeds,
             boolean buildsBooks) {
         this.record = record;
         clock = environment.getClock();
-        client = new FeedClient(environment, network, feeds, this);
+        client = new FeedClient(environment, tlsContext, feeds, this);
         verifier = buildsBooks ? new FeedVerifier(record::addProblem) : null;
     }
 
@@ -131,8 +131,9 @@ final class OrderSubscriber implements Subscriber, FeedClient.Listener {
         return snapshotCount;
     }
 
-    long getMaxSilenceNs() {
-        return maxSilenceNs;
+    /** Any thread may call it. */
+    long pollMaxSilenceNs() {
+        return maxSilenceNs.getAndSet(0);
     }
 
     private void applyMessage(DirectBuffer buffer, int offset) {
@@ -183,7 +184,7 @@ final class OrderSubscriber implements Subscriber, FeedClient.Listener {
         record.onMarketData(nowNs);
         if (record.getPhase() == Phase.TIMED) {
             latenciesNs.recordValue(Math.max(0, clock.getEpochNanos() - timestampNs));
-            maxSilenceNs = Math.max(maxSilenceNs, nowNs - Math.min(lastBatchNs, nowNs));
+            maxSilenceNs.accumulateAndGet(nowNs - Math.min(lastBatchNs, nowNs), Math::max);
             lastBatchNs = nowNs;
         }
     }

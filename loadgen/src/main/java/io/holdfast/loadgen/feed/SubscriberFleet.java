@@ -56,8 +56,7 @@ public final class SubscriberFleet {
 
     public Agent createGroup(int groupIndex, Environment environment) {
         Group group = groups.get(groupIndex);
-        Network network =
-                tlsContext == null ? environment.getNetwork() : new TlsNetwork(environment, tlsContext, false);
+        Network network = TlsNetwork.selectNetwork(environment, tlsContext);
         FixWriter writer = new FixWriter();
         group.subscribers = IntStream.range(group.firstIndex, group.endIndex)
                 .<Subscriber>mapToObj(index -> group.isFix
@@ -70,7 +69,7 @@ public final class SubscriberFleet {
                         : new OrderSubscriber(
                                 new SubscriberRecord("binary subscriber " + index, phaseSource),
                                 environment,
-                                network,
+                                tlsContext,
                                 rotateFeeds(index),
                                 index == 0))
                 .toList();
@@ -112,13 +111,11 @@ public final class SubscriberFleet {
                 options.fixDepth());
     }
 
-    /** The groups must have stopped. The times omit the subscriber that builds the books, unless it is the only one. */
+    /** The groups must have stopped. */
     public FeedStatistics getStatistics() {
         List<OrderSubscriber> orderSubscribers = listSubscribers(OrderSubscriber.class);
-        List<OrderSubscriber> timedSubscribers =
-                orderSubscribers.subList(Math.min(1, orderSubscribers.size() - 1), orderSubscribers.size());
         Histogram latenciesNs = new Histogram(2);
-        timedSubscribers.forEach(subscriber -> latenciesNs.add(subscriber.latenciesNs));
+        listTimedSubscribers().forEach(subscriber -> latenciesNs.add(subscriber.latenciesNs));
         return new FeedStatistics(
                 getMessageCount(),
                 listSubscribers(LevelSubscriber.class).stream()
@@ -126,16 +123,26 @@ public final class SubscriberFleet {
                         .sum(),
                 latenciesNs.getValueAtPercentile(50),
                 latenciesNs.getValueAtPercentile(99),
-                timedSubscribers.stream()
-                        .mapToLong(OrderSubscriber::getMaxSilenceNs)
-                        .max()
-                        .orElseThrow(),
                 listSubscribers(Subscriber.class).stream()
                         .mapToInt(subscriber -> subscriber.getRecord().getDisconnectCount())
                         .sum(),
                 orderSubscribers.stream()
                         .mapToInt(OrderSubscriber::getSnapshotCount)
                         .sum());
+    }
+
+    /** Returns the longest time between two batches at an order-by-order subscriber, since the previous call. */
+    public long pollMaxSilenceNs() {
+        return listTimedSubscribers().stream()
+                .mapToLong(OrderSubscriber::pollMaxSilenceNs)
+                .max()
+                .orElseThrow();
+    }
+
+    /** Omits the subscriber that builds the books, unless it is the only one. */
+    private List<OrderSubscriber> listTimedSubscribers() {
+        List<OrderSubscriber> subscribers = listSubscribers(OrderSubscriber.class);
+        return subscribers.subList(Math.min(1, subscribers.size() - 1), subscribers.size());
     }
 
     private void addGroups(boolean isFix, int firstIndex, int endIndex, int groupSize) {

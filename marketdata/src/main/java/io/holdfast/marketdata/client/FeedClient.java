@@ -12,9 +12,11 @@ import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
+import io.holdfast.platform.tls.TlsNetwork;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,9 @@ public final class FeedClient implements Agent {
     /** Receives the feed. A message's bytes are valid during the call. */
     public interface Listener {
         /** A SnapshotStarted voids all earlier messages. */
-        void onSnapshotMessage(DirectBuffer buffer, int offset, int length);
+        default void onSnapshotMessage(DirectBuffer buffer, int offset, int length) {}
 
-        void onSequencedMessage(long sequenceNumber, DirectBuffer buffer, int offset, int length);
+        default void onSequencedMessage(long sequenceNumber, DirectBuffer buffer, int offset, int length) {}
 
         /** {@code feed} has accepted a login at the client's position. */
         default void onFollowing(FeedEntry feed) {}
@@ -77,10 +79,11 @@ public final class FeedClient implements Agent {
 
     private long nextSequenceNumber = 1;
 
-    /** {@code network} is the environment's, or TLS over it. */
-    public FeedClient(Environment environment, Network network, List<FeedEntry> feeds, Listener listener) {
+    /** {@code tlsContext} is null for plain TCP. */
+    public FeedClient(
+            Environment environment, @Nullable SSLContext tlsContext, List<FeedEntry> feeds, Listener listener) {
         this.environment = environment;
-        this.network = network;
+        this.network = TlsNetwork.selectNetwork(environment, tlsContext);
         this.feeds = List.copyOf(feeds);
         this.listener = listener;
     }

@@ -76,6 +76,10 @@ public final class FixServer implements Agent {
         }
     }
 
+    public void removeSessions() {
+        authenticator.removeSessions();
+    }
+
     /** Under load an iteration may never end between two batches, so a refresh that is due is sent from here. */
     public void applyMessage(DirectBuffer buffer, int offset) {
         publisher.applyMessage(buffer, offset);

@@ -32,6 +32,10 @@ final class LogonAuthenticator {
         definitionsByCompId.put(definition.senderCompId(), definition);
     }
 
+    void removeSessions() {
+        definitionsByCompId.clear();
+    }
+
     /** Returns the session that {@code logon} may use, or null. */
     @Nullable
     SessionDefinition authenticateLogon(FixMessage logon) {

@@ -57,9 +57,7 @@ public final class SubscriberPort<H extends SubscriberSocket.InputHandler> {
         this.inputCapacity = inputCapacity;
         this.handlerFactory = handlerFactory;
         clock = environment.getClock();
-        network = settings.sslContext() == null
-                ? environment.getNetwork()
-                : new TlsNetwork(environment, settings.sslContext(), /* requiresClientCertificate= */ false);
+        network = TlsNetwork.selectNetwork(environment, settings.sslContext());
         refusalLog = new RefusalLog(clock);
         connectionGauge = metrics.addGauge("feed_" + name + "_connections", "Connections to the " + name + " port.");
         for (CloseReason reason : CloseReason.values()) {

@@ -250,6 +250,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Throws if a gateway, or so many matchers that no majority is left, have exited. */
     private ClusterStatus checkProcesses(ClusterStatus status) {
         List<NodeStatus> exitedNodes = status.nodes().stream()
+                .filter(node -> node.isMatcher() || node.isGateway())
                 .filter(node -> node.state() == null && findProcess(node.node()).isEmpty())
                 .toList();
         long exitedMatcherCount =

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS over an environment's network. A connection is handed out before its handshake: until that ends, reads and
@@ -42,6 +43,11 @@ public final class TlsNetwork implements Network {
         this.handshakeWorker = environment.createWorker("tls-handshake");
         this.notificationWorker = environment.createWorker("tls-notification");
         this.refusalLog = new RefusalLog(environment.getClock());
+    }
+
+    /** Returns TLS without client certificates, or the environment's own network if {@code sslContext} is null. */
+    public static Network selectNetwork(Environment environment, @Nullable SSLContext sslContext) {
+        return sslContext == null ? environment.getNetwork() : new TlsNetwork(environment, sslContext, false);
     }
 
     @Override

@@ -83,12 +83,12 @@ class ArchitectureTest {
                 "fix: protocol",
                 "gateway: admin cancel config fix platform protocol",
                 "marketdata: config fix platform protocol",
-                "matcher: admin cancel config consensus engine platform protocol",
+                "matcher: admin cancel config consensus engine marketdata platform protocol",
                 "loadgen: config fix marketdata platform protocol",
                 "control: admin config engine platform protocol",
-                "node: admin config consensus control engine fix gateway loadgen matcher platform protocol",
+                "node: admin config consensus control engine fix gateway loadgen marketdata matcher platform protocol",
                 "records: config consensus control engine fix platform protocol",
-                "testbed: config control engine fix gateway loadgen node platform protocol records"
+                "testbed: config control engine fix gateway loadgen marketdata node platform protocol records"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
         checkDependencies(ROOT_PACKAGE, module, allowedModules);

@@ -49,20 +49,23 @@ final class Bench implements AutoCloseable {
     /** A new cluster has the memory budget of the options, or else {@code defaultMemoryBudgetMib}. */
     TemporaryCluster getCluster(@Nullable Long defaultMemoryBudgetMib) {
         if (cluster == null) {
-            cluster = createCluster(defaultMemoryBudgetMib);
-            faultFiles = usesFaultFiles ? new FaultFiles(cluster) : null;
-            hasRestingOrders = false;
-            long startNs = System.nanoTime();
-            cluster.startAll();
-            startUpTime = Duration.ofNanos(System.nanoTime() - startNs);
+            return startCluster(createCluster(defaultMemoryBudgetMib, 0));
         }
         return cluster;
+    }
+
+    /** Starts a new cluster, whose files {@code preparation} may change first. */
+    TemporaryCluster replaceCluster(int learnerCount, Consumer<TemporaryCluster> preparation) {
+        removeCluster();
+        TemporaryCluster newCluster = createCluster(null, learnerCount);
+        preparation.accept(newCluster);
+        return startCluster(newCluster);
     }
 
     /** Replaces the cluster by a new one whose gateways do not run. */
     TemporaryCluster startMatchersAlone() {
         removeCluster();
-        cluster = createCluster(null);
+        cluster = createCluster(null, 0);
         cluster.startMatchers();
         return cluster;
     }
@@ -130,8 +133,19 @@ final class Bench implements AutoCloseable {
         removeCluster();
     }
 
-    private TemporaryCluster createCluster(@Nullable Long defaultMemoryBudgetMib) {
-        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings(defaultMemoryBudgetMib));
+    private TemporaryCluster startCluster(TemporaryCluster newCluster) {
+        cluster = newCluster;
+        faultFiles = usesFaultFiles ? new FaultFiles(newCluster) : null;
+        hasRestingOrders = false;
+        long startNs = System.nanoTime();
+        newCluster.startAll();
+        startUpTime = Duration.ofNanos(System.nanoTime() - startNs);
+        return newCluster;
+    }
+
+    private TemporaryCluster createCluster(@Nullable Long defaultMemoryBudgetMib, int learnerCount) {
+        TemporaryCluster newCluster =
+                options.testbed.createCluster(options.formatSettings(defaultMemoryBudgetMib), learnerCount);
         System.err.println("# cluster in " + newCluster.getDirectory());
         return newCluster;
     }

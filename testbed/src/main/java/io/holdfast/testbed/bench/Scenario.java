@@ -47,6 +47,7 @@ enum Scenario {
     BACKUP(RecordScenarios::runBackup),
     ARCHIVE(RecordScenarios::runArchive),
     VENUE_DROP_COPY(RecordScenarios::runVenueDropCopy),
+    MARKET_DATA(MarketDataScenario::runMarketData),
     FOK_FLOOD(Flood.FOK_ORDERS),
     MASS_STATUS_FLOOD(Flood.MASS_STATUS),
     ORDER_FLOOD(Flood.NEW_ORDERS),
@@ -97,7 +98,7 @@ enum Scenario {
 
     /** If false, the scenario starts a cluster of its own, which no other can use. */
     boolean usesCommonCluster() {
-        return this != MATCHER_RATE && this != STORAGE_LIMIT;
+        return this != MATCHER_RATE && this != STORAGE_LIMIT && this != MARKET_DATA;
     }
 
     boolean needsFaultFiles() {

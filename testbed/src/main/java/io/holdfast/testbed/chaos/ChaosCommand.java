@@ -3,6 +3,7 @@ package io.holdfast.testbed.chaos;
 import io.holdfast.control.CommandException;
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.options.AuditSettings;
+import io.holdfast.loadgen.options.FeedOptions;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.SessionSettings;
@@ -58,18 +59,30 @@ public final class ChaosCommand implements Runnable {
             description = "Only these of: ${COMPLETION-CANDIDATES}.")
     private List<Episode> episodes = List.of(Episode.values());
 
+    @Option(names = "--learners", paramLabel = "N", description = "Learners, whose market data is checked too.")
+    private int learnerCount;
+
     @Mixin
     private TestbedOptions testbed = new TestbedOptions(3, 120, 30, 50, 20_000, 5000);
 
     @Override
     public void run() {
+        episodes = episodes.stream()
+                .filter(episode -> learnerCount > 0 || episode != Episode.LEARNER)
+                .toList();
+        if (episodes.isEmpty()) {
+            throw new IllegalArgumentException("--learners is 0; the episode learner needs at least 1");
+        }
         System.out.println("Seed " + testbed.getSeed() + ": " + testbed.describeSize());
-        try (TemporaryCluster cluster = testbed.createCluster(SETTINGS + formatDistantClose())) {
+        try (TemporaryCluster cluster = testbed.createCluster(SETTINGS + formatDistantClose(), learnerCount)) {
             try {
                 if (cluster.listMatchers().size() == 1) {
                     throw new IllegalArgumentException("--matchers is 1; expected 3, 5 or 7");
                 }
                 FaultFiles machines = new FaultFiles(cluster);
+                if (usesBulkCancels()) {
+                    cluster.enableCancelOnDisconnect();
+                }
                 cluster.startAll();
                 runFaults(cluster, machines);
             } catch (CommandException e) {
@@ -81,6 +94,11 @@ public final class ChaosCommand implements Runnable {
             }
         }
         System.out.println("Seed " + testbed.getSeed() + " passed.");
+    }
+
+    /** The checker excuses every expiry in a run with closes of the day, so no other kind of episode is in such a run. */
+    private boolean usesBulkCancels() {
+        return episodes.equals(List.of(Episode.LEARNER));
     }
 
     /** Only a wrong clock can cause this close of the day, whose expiries the checker reports. */
@@ -97,7 +115,8 @@ public final class ChaosCommand implements Runnable {
         try (RelayNetwork network = new RelayNetwork(cluster);
                 ActiveLoad load = new ActiveLoad(planLoad(cluster, losesGatewayDisks))) {
             load.waitUntilTimed();
-            FaultInjector injector = new FaultInjector(cluster, load, network, disks, machines, losesGatewayDisks);
+            FaultInjector injector =
+                    new FaultInjector(cluster, load, network, disks, machines, losesGatewayDisks, usesBulkCancels());
             List<String> failures = new ArrayList<>();
             try {
                 runEpisodes(injector, random);
@@ -135,7 +154,13 @@ public final class ChaosCommand implements Runnable {
                 .setSessions(SESSIONS)
                 .setMisbehavior(MISBEHAVIOR)
                 .setAudit(AUDIT)
-                .setCheck(new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), losesGatewayDisks, false))
+                .setCheck(
+                        new CheckOptions(CheckOptions.DEFAULT.responseTimeout(), losesGatewayDisks, usesBulkCancels()))
+                .setFeeds(
+                        learnerCount == 0
+                                ? null
+                                : FeedOptions.forEachLearner(
+                                        cluster.getNodes().getClusterFile().readFeeds()))
                 .build();
     }
 }

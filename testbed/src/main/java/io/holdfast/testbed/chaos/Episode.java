@@ -22,7 +22,8 @@ enum Episode {
     IO_ERROR(EpisodeScript::failDisk),
     CORRUPT_FRAMES(EpisodeScript::corruptFrames),
     CLOCK(EpisodeScript::shiftClock),
-    UPGRADE(EpisodeScript::upgradeNodes);
+    UPGRADE(EpisodeScript::upgradeNodes),
+    LEARNER(EpisodeScript::failLearner);
 
     private final Consumer<EpisodeScript> script;
 

@@ -69,6 +69,18 @@ final class EpisodeScript {
         failTogether(List.of(gateways.getFirst()), MAX_LONG_OUTAGE_MS);
     }
 
+    /** The snapshots catch the sweep of a close, or of the load's mass cancels. */
+    void failLearner() {
+        injector.closeDayIfAllowed();
+        injector.takeSnapshots();
+        NodeId learner = drawItem(injector.getCluster().listLearners());
+        Duration duration = drawDuration(MAX_OUTAGE_MS);
+        injector.stopNode(learner, drawItem(List.of(Outage.SIGKILL, Outage.SIGTERM, Outage.SIGSTOP)), duration);
+        Polling.sleepFor(duration);
+        injector.restoreNode(
+                learner, drawItem(List.of(DiskFaults.Kind.CURRENT, DiskFaults.Kind.EMPTY)), random.nextLong());
+    }
+
     void transferLeadership() {
         injector.transferLeadership(followers.getFirst());
     }
@@ -184,6 +196,7 @@ final class EpisodeScript {
     /** Rolls every node to the next release. One is rolled back before the activation, and one after it, which must stop. */
     void upgradeNodes() {
         int oldVersion = injector.getMaxClusterVersion(leader);
+        injector.getCluster().listLearners().forEach(learner -> changeRelease(learner, oldVersion + 1));
         List<NodeId> nodes = shuffleAllNodes();
         nodes.subList(1, nodes.size()).forEach(node -> changeRelease(node, oldVersion + 1));
         changeRelease(nodes.getLast(), oldVersion);

@@ -40,6 +40,7 @@ final class FaultInjector {
     private final DiskFaults disks;
     private final FaultFiles machines;
     private final boolean losesGatewayDisks;
+    private final boolean closesDays;
     private final Map<NodeId, Outage> outages = new HashMap<>();
     private final long startNs = System.nanoTime();
     private long initialSessionLossCount;
@@ -51,7 +52,8 @@ final class FaultInjector {
             RelayNetwork network,
             DiskFaults disks,
             FaultFiles machines,
-            boolean losesGatewayDisks) {
+            boolean losesGatewayDisks,
+            boolean closesDays) {
         this.cluster = cluster;
         this.client = cluster.getNodes().getClient();
         this.load = load;
@@ -59,6 +61,7 @@ final class FaultInjector {
         this.disks = disks;
         this.machines = machines;
         this.losesGatewayDisks = losesGatewayDisks;
+        this.closesDays = closesDays;
     }
 
     TemporaryCluster getCluster() {
@@ -143,7 +146,7 @@ final class FaultInjector {
             printEvent("  SIGCONT " + node);
         } else if (outage.endsProcess()) {
             cluster.getNodes().stopNode(node);
-            boolean mayLoseDisk = node.kind() == NodeId.Kind.MATCHER || losesGatewayDisks;
+            boolean mayLoseDisk = node.kind() != NodeId.Kind.GATEWAY || losesGatewayDisks;
             String description =
                     disks.applyFault(node, mayLoseDisk ? disk : DiskFaults.Kind.CURRENT, new SplittableRandom(seed));
             printEvent("  start " + node + " on " + description);
@@ -214,6 +217,13 @@ final class FaultInjector {
             client.transferLeadership(target);
         } catch (CommandException e) {
             printEvent("  " + e.getMessage());
+        }
+    }
+
+    void closeDayIfAllowed() {
+        if (closesDays) {
+            markFault("close of the day", Duration.ZERO);
+            client.commitCommand(Requests.encodeCloseDay(), "the close of the day");
         }
     }
 

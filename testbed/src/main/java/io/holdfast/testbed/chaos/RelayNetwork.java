@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Partitions a local cluster without privileges. Each link gets a relay on loopback, and the dialing node is given the
- * relay's port as that matcher's address. Operator links stay direct.
+ * relay's port as that matcher's address. The links of operators and learners stay direct.
  */
 final class RelayNetwork implements AutoCloseable {
     private final TemporaryCluster cluster;
@@ -24,7 +24,8 @@ final class RelayNetwork implements AutoCloseable {
         for (NodeId dialer : config.listNodes()) {
             for (NodeId matcher : cluster.listMatchers()) {
                 // A gateway dials every matcher, and a matcher those with a lower index.
-                if (dialer.kind() == NodeId.Kind.GATEWAY || dialer.index() > matcher.index()) {
+                if (dialer.kind() == NodeId.Kind.GATEWAY
+                        || (dialer.kind() == NodeId.Kind.MATCHER && dialer.index() > matcher.index())) {
                     links.add(new RelayedLink(
                             dialer,
                             matcher,

@@ -1,0 +1,143 @@
+package io.holdfast.testbed.bench;
+
+import io.holdfast.config.FeedEntry;
+import io.holdfast.config.TlsSettings;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.loadgen.check.CheckOptions;
+import io.holdfast.loadgen.feed.FeedStatistics;
+import io.holdfast.loadgen.feed.SubscriberFleet;
+import io.holdfast.loadgen.options.FeedOptions;
+import io.holdfast.loadgen.options.LoadOptions;
+import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.report.LatencyWindow;
+import io.holdfast.marketdata.client.FeedClient;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.platform.EventLoop;
+import io.holdfast.platform.NodeId;
+import io.holdfast.testbed.TemporaryCluster;
+import java.time.Duration;
+
+/** Measures the feeds and their cost to the orders, and then checks them through faults. Each load needs a cluster with empty books. */
+final class MarketDataScenario {
+    private static final int BINARY_SUBSCRIBER_COUNT = 10;
+    private static final int FIX_SUBSCRIBER_COUNT = 1000;
+    private static final int FIX_DEPTH = 10;
+    private static final int FIX_SYMBOL_COUNT = 20;
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Disconnects, which cancel orders, and mass requests. */
+    private static final Misbehavior BULK_CANCELS = new Misbehavior(0, 0, 0, 2, 0, 0, 0.0002);
+
+    private MarketDataScenario() {}
+
+    static void runMarketData(Bench bench, Figures figures) {
+        double baselineP99Us = (double) measureBaseline(bench, figures.createGroup("without_learners"));
+        measureFeeds(bench, figures.createGroup("steady"), baselineP99Us);
+        measureFaults(bench, figures.createGroup("faults"));
+    }
+
+    private static long measureBaseline(Bench bench, Figures figures) {
+        bench.replaceCluster(0, _ -> {});
+        long p99Us = bench.measureLoad(figures, bench.planLoad(bench.options.duration), Steps::waitUntilLoadEnds)
+                .result()
+                .latency()
+                .p99Us();
+        figures.addFigure("order_p99_ms", p99Us / 1e3);
+        return p99Us;
+    }
+
+    private static void measureFeeds(Bench bench, Figures figures, double baselineP99Us) {
+        bench.replaceCluster(1, _ -> {});
+        Measurement measurement =
+                bench.measureLoad(figures, addSubscribers(bench, bench.planLoad(bench.options.duration)), steps -> {
+                    steps.waitUntilLoadEnds();
+                    steps.addAnalysis((_, _) -> {
+                        FeedStatistics statistics =
+                                steps.getLoad().getRun().getSubscribers().getStatistics();
+                        figures.addDiagnostic("messages", (double) statistics.messageCount());
+                        figures.addDiagnostic("fix_entries", (double) statistics.fixEntryCount());
+                        figures.addFigure("disconnects", statistics.disconnectCount(), Target.atMost(0));
+                        figures.addFigure("entry_to_subscriber_p50_ms", statistics.latencyP50Ns() / 1e6);
+                        figures.addFigure(
+                                "entry_to_subscriber_p99_ms", statistics.latencyP99Ns() / 1e6, Target.atMost(2));
+                    });
+                });
+        long p99Us = measurement.result().latency().p99Us();
+        figures.addFigure("order_p99_ms", p99Us / 1e3);
+        figures.addFigure("order_p99_cost_percent", 100 * (p99Us / baselineP99Us - 1), Target.atMost(5));
+    }
+
+    private static void measureFaults(Bench bench, Figures figures) {
+        TemporaryCluster cluster = bench.replaceCluster(2, TemporaryCluster::enableCancelOnDisconnect);
+        LoadOptions.Builder plan = addSubscribers(bench, bench.planLoadForFaults(4))
+                .setMisbehavior(BULK_CANCELS)
+                .setCheck(new CheckOptions(
+                        CheckOptions.DEFAULT.responseTimeout(),
+                        /* allowDiskLoss= */ false,
+                        /* allowOperatorActions= */ true));
+        bench.runLoad(figures, plan, steps -> {
+            SubscriberFleet subscribers = steps.getLoad().getRun().getSubscribers();
+            LocalCluster nodes = cluster.getNodes();
+            LatencyWindow snapshotWindow = steps.timeWindow(() -> fetchSnapshot(nodes));
+
+            NodeId leader = nodes.getClient().findLeader();
+            subscribers.pollMaxSilenceNs();
+            LatencyWindow killWindow =
+                    steps.timeWindow(() -> steps.runStep("leader_kill", () -> nodes.killNode(leader)));
+            long leaderSilenceNs = subscribers.pollMaxSilenceNs();
+            steps.runStep("learner_kill", () -> nodes.killNode(NodeId.ofLearner(0)));
+            long learnerSilenceNs = subscribers.pollMaxSilenceNs();
+            steps.runStep("restart", cluster::startAll);
+
+            steps.runStep("close", () -> {
+                nodes.getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
+                nodes.killNode(NodeId.ofLearner(1));
+                cluster.startAll();
+            });
+            steps.addAnalysis((recording, _) -> {
+                double worstWaitMs =
+                        killWindow.summarizeLatency(recording.sessions()).maxUs() / 1e3;
+                figures.addFigure(
+                        "snapshot_s", (snapshotWindow.endNs() - snapshotWindow.startNs()) / 1e9, Target.atMost(3));
+                figures.addFigure("leader_kill_order_wait_ms", worstWaitMs);
+                figures.addFigure(
+                        "leader_kill_silence_ms", leaderSilenceNs / 1e6, Target.atMost(Math.floor(worstWaitMs + 5)));
+                figures.addFigure("learner_kill_silence_ms", learnerSilenceNs / 1e6, Target.atMost(200));
+                figures.addDiagnostic("snapshots", subscribers.getStatistics().snapshotCount());
+            });
+        });
+    }
+
+    private static LoadOptions.Builder addSubscribers(Bench bench, LoadOptions.Builder plan) {
+        return plan.setFeeds(new FeedOptions(
+                bench.getCluster().getNodes().getClusterFile().readFeeds(),
+                BINARY_SUBSCRIBER_COUNT,
+                FIX_SUBSCRIBER_COUNT,
+                FIX_DEPTH,
+                FIX_SYMBOL_COUNT));
+    }
+
+    private static void fetchSnapshot(LocalCluster nodes) {
+        TlsSettings tls = nodes.getConfig().fixTls();
+        try (EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING)) {
+            FeedClient client = new FeedClient(
+                    loop,
+                    tls == null ? null : tls.createContext(),
+                    nodes.getClusterFile().readFeeds(),
+                    new FeedClient.Listener() {
+                        @Override
+                        public void onFollowing(FeedEntry feed) {
+                            loop.stop();
+                        }
+                    });
+            long deadlineNs = loop.getClock().getNanoTime() + SNAPSHOT_TIMEOUT.toNanos();
+            loop.run(nowNs -> {
+                if (nowNs >= deadlineNs) {
+                    throw new CommandException("no snapshot after " + SNAPSHOT_TIMEOUT.toSeconds() + " s");
+                }
+                return client.doWork(nowNs);
+            });
+        }
+    }
+}
