@@ -23,6 +23,7 @@ import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
+import io.holdfast.protocol.sbe.QueryGenerationsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
@@ -50,6 +51,7 @@ public final class OperatorGuard implements LinkHandler {
             ListNumberedMessagesDecoder.TEMPLATE_ID,
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,
+            QueryGenerationsDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
 
     /** The first is recorded when it is applied, and the second only prepares another command. */

@@ -10,6 +10,7 @@ import io.holdfast.cli.admin.InstrumentsCommand;
 import io.holdfast.cli.admin.MembershipCommands;
 import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
+import io.holdfast.cli.admin.ReplaceMatcherCommand;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
@@ -81,7 +82,7 @@ public final class HoldfastCommand {
             MoveCommands.DrainGateway.class,
             MembershipCommands.AddGateway.class,
             MembershipCommands.RetireGateway.class,
-            NodeAdminCommands.ReplaceMatcher.class,
+            ReplaceMatcherCommand.class,
             NodeAdminCommands.Snapshot.class,
             NodeAdminCommands.ConfirmDisks.class,
             NodeAdminCommands.ForceRecovery.class);

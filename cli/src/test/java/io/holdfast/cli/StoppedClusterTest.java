@@ -78,8 +78,9 @@ class StoppedClusterTest {
     void refusesMatcherHostThatDuplicatesAnAddress() throws IOException {
         List<MatcherConfig> matchers = ClusterFile.readFile(config).config().matchers();
         runCommand("replace-matcher", "matcher-1", "--host", "127.0.0.2", "--config", config)
-                .assertSuccess();
+                .assertFailure(UNAVAILABLE, "no leader was found");
         String text = Files.readString(config)
+                .replace("[[matcher]]\nid = 1\nhost = \"127.0.0.1\"", "[[matcher]]\nid = 1\nhost = \"127.0.0.2\"")
                 .replace(
                         "port = " + matchers.get(1).port(),
                         "port = " + matchers.get(0).port());

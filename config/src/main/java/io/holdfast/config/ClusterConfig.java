@@ -2,6 +2,7 @@ package io.holdfast.config;
 
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.protocol.ClusterVersion;
@@ -219,7 +220,11 @@ public record ClusterConfig(
     }
 
     public DataDirectory getDataDirectory(Disk disk, NodeId node) {
-        return new DataDirectory(disk, clusterId, matchers.size(), node);
+        return new DataDirectory(disk, clusterId, matchers.size(), node, getGenerations());
+    }
+
+    public Generations getGenerations() {
+        return new Generations(matchers.stream().map(MatcherConfig::generation).toList(), 0, 0);
     }
 
     public String getBindHost(NodeId node) {

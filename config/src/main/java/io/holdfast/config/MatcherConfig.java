@@ -2,10 +2,14 @@ package io.holdfast.config;
 
 import java.net.InetSocketAddress;
 
-/** The addresses of one matcher. Peers dial {@code host}; the matcher itself listens on {@code bindHost}. */
-public record MatcherConfig(String host, String bindHost, int port, int metricsPort) {
+/**
+ * The addresses of one matcher. Peers dial {@code host}; the matcher itself listens on {@code bindHost}.
+ *
+ * @param generation what {@code replace-matcher} has assigned, or 0. A new data directory takes it.
+ */
+public record MatcherConfig(String host, String bindHost, int port, int metricsPort, long generation) {
     public MatcherConfig(String host, int port, int metricsPort) {
-        this(host, host, port, metricsPort);
+        this(host, host, port, metricsPort, /* generation= */ 0);
     }
 
     /** Returns an unresolved address, so that each connection attempt looks the host name up again, off the event loop. */

@@ -1,6 +1,7 @@
 package io.holdfast.consensus;
 
 import io.holdfast.platform.NodeId;
+import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,14 @@ public record Membership(int memberCount) {
     /** Returns the set of {@code member} alone. */
     public static int toSet(int member) {
         return 1 << member;
+    }
+
+    /** Returns the set of the matchers among {@code nodes}. */
+    public static int toSet(Collection<NodeId> nodes) {
+        return nodes.stream()
+                .filter(node -> node.kind() == NodeId.Kind.MATCHER)
+                .mapToInt(node -> toSet(node.index()))
+                .reduce(0, (first, second) -> first | second);
     }
 
     /** Returns the node names of {@code memberSet}, separated by commas. */

@@ -1,5 +1,6 @@
 package io.holdfast.gateway;
 
+import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
@@ -159,12 +160,13 @@ public final class GatewayNode implements Agent {
         scheduler = logons.getScheduler();
         router = new MatcherMessageRouter(clock, directory, fetches, logons, sessions.getPreloader());
         ClusterCredentials credentials = config.createCredentials(nodeId);
+        ClusterBinding binding = new ClusterBinding(environment, dataDirectory, nodeId);
         transport = new LinkTransport(
                 environment,
                 nodeId,
                 credentials,
                 LinkTransport.Options.DEFAULT.withCompression(config.compressesLinks()),
-                new ClusterBinding(environment, dataDirectory, nodeId));
+                binding);
 
         GatewayConfig addresses = config.gateways().get(index);
         fixPort = new FixPort(
@@ -193,7 +195,12 @@ public final class GatewayNode implements Agent {
                 addresses.getAdminBindAddress(),
                 new AdminLinks(
                         peerLinks,
-                        new OperatorGuard(nodeId, environment.getClock(), history, credentials.keyring(), operators)));
+                        new OperatorGuard(
+                                nodeId,
+                                environment.getClock(),
+                                history,
+                                credentials.keyring(),
+                                new GenerationRequests(environment, binding, operators))));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
             if (peer.index() != index) {
                 peerLinks.expectPeer(peer);

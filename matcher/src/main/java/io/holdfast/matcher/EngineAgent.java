@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.admin.CommandRecorder;
+import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
@@ -33,6 +34,7 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.ClusterBinding;
 import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.LinkBridge;
 import io.holdfast.platform.link.LinkForwarder;
@@ -91,6 +93,7 @@ final class EngineAgent implements Agent {
             UnaryOperator<StateMachine> replicaDecorator,
             NodeControl.AddressBook addressBook,
             Supplier<Keyring> keyring,
+            ClusterBinding binding,
             KnownGateways knownGateways,
             Consumer<NodeState> stateListener) {}
 
@@ -215,7 +218,12 @@ final class EngineAgent implements Agent {
         incidents = new IncidentRecorder(nodeId, environment.getClock(), history);
         router.setHandler(
                 NodeId.Kind.OPERATOR,
-                new OperatorGuard(nodeId, environment.getClock(), history, connections.keyring(), operators));
+                new OperatorGuard(
+                        nodeId,
+                        environment.getClock(),
+                        history,
+                        connections.keyring(),
+                        new GenerationRequests(environment, connections.binding(), operators)));
     }
 
     /** Any loop may call it. */

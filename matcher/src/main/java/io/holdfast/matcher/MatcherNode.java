@@ -90,6 +90,7 @@ public final class MatcherNode implements Agent {
                 replica -> logFactory.decorateReplica(index, replica),
                 (member, address) -> ioLoop.execute(() -> transport.changeAddress(NodeId.ofMatcher(member), address)),
                 credentials.keyring(),
+                binding,
                 knownGateways,
                 this::onStateChanged);
         engine = new EngineAgent(config, index, engineLoop, options, hostMemoryBytes, connections, metrics);

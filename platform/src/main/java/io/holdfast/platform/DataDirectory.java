@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ties a data directory to one cluster, its size and one node, in an identity file that is kept twice. */
+/** Ties a data directory to one cluster, its size, one node and its generation, in an identity file that is kept twice. */
 public final class DataDirectory {
     public static final String IDENTITY_FILE = "identity";
     public static final String IDENTITY_COPY_FILE = "identity.copy";
@@ -35,10 +35,12 @@ public final class DataDirectory {
     private final NodeId nodeId;
     private Origin origin = Origin.REPLACEMENT;
     private FormatIds formatIds;
+    private Generations generations;
     private @Nullable UncheckedIOException readFailure;
 
     /** The arguments after {@code disk} are what the node's configuration says. */
-    public DataDirectory(Disk disk, String clusterId, int matcherCount, NodeId nodeId) {
+    public DataDirectory(Disk disk, String clusterId, int matcherCount, NodeId nodeId, Generations generations) {
+        this.generations = generations;
         this.disk = disk;
         this.clusterId = clusterId;
         this.matcherCount = matcherCount;
@@ -58,7 +60,7 @@ public final class DataDirectory {
         }
         writeContent.run();
         origin = Origin.FORMATTED;
-        writeFormatIds(FormatIds.ofFormattedNode(matcherCount, nodeId, formatId));
+        updateIdentity(FormatIds.ofFormattedNode(matcherCount, nodeId, formatId), generations);
     }
 
     /**
@@ -75,10 +77,15 @@ public final class DataDirectory {
             requireEqual("belongs to cluster", identity.clusterId(), clusterId);
             requireEqual("belongs to node", identity.nodeName(), nodeId.toString());
             origin = identity.origin();
-            // A replacement that has joined no cluster has only ever been told its size.
+            Generations configured = generations;
+            generations = identity.generations().mergeWith(configured);
+            // A replacement that has joined no cluster has only ever been told its size and its generation.
             if (isUnboundReplacement(identity)) {
                 writeIdentity();
                 return origin;
+            }
+            if (configured.isReplaced(nodeId, identity.generations())) {
+                throw new DataDirectoryException(describeReplacement(nodeId, identity.generations(), configured));
             }
             if (identity.matcherCount() != 0) {
                 requireMatcherCount(identity.matcherCount());
@@ -95,8 +102,21 @@ public final class DataDirectory {
         return formatIds;
     }
 
-    /** Stores {@code newIds} in both copies of the identity. It blocks. */
-    public void writeFormatIds(FormatIds newIds) {
+    public Generations getGenerations() {
+        return generations;
+    }
+
+    /** Tells an operator why {@code matcher}, which holds {@code own}, must not run. */
+    public static String describeReplacement(NodeId matcher, Generations own, Generations latest) {
+        return "`holdfast replace-matcher` has fenced this " + matcher + ": it has generation "
+                + own.getGeneration(matcher.index()) + ", and its replacement has "
+                + latest.getGeneration(matcher.index())
+                + ". Leave it stopped. Start the replacement on an empty data directory, with the cluster.toml that the command wrote";
+    }
+
+    /** Rewrites both copies of the identity. It blocks. */
+    public void updateIdentity(FormatIds newIds, Generations newGenerations) {
+        generations = newGenerations;
         formatIds = newIds;
         writeIdentity();
     }
@@ -192,7 +212,8 @@ public final class DataDirectory {
 
     /** Replaces each copy that differs. */
     private void writeIdentity() {
-        String text = new Identity(clusterId, nodeId.toString(), origin, matcherCount, formatIds).formatText();
+        String text =
+                new Identity(clusterId, nodeId.toString(), origin, matcherCount, formatIds, generations).formatText();
         for (String path : List.of(IDENTITY_FILE, IDENTITY_COPY_FILE)) {
             if (readText(path).equals(text)) {
                 continue;

@@ -14,27 +14,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matcherCount 0 in format version 1, which has neither that line nor a checksum
  * @param formatIds since format version 3. A cluster that was formatted before keeps version 2, so it can roll back.
+ * @param generations since format version 4, which is written only once a matcher has been fenced
  */
-record Identity(String clusterId, String nodeName, Origin origin, int matcherCount, FormatIds formatIds) {
+record Identity(
+        String clusterId,
+        String nodeName,
+        Origin origin,
+        int matcherCount,
+        FormatIds formatIds,
+        Generations generations) {
     static final int FIRST_VERSION = 1;
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private static final int LEGACY_VERSION = 2;
+    private static final int UNFENCED_VERSION = 3;
     private static final String COMMON_LINES = "cluster_id=(.+)\nnode=(.+)\norigin=(FORMATTED|REPLACEMENT)\n";
     private static final Pattern VERSION_PATTERN = Pattern.compile("format_version=(\\d{1,9})\n");
     private static final Pattern FIRST_PATTERN = Pattern.compile("format_version=1\n" + COMMON_LINES);
-    private static final Pattern PATTERN = Pattern.compile("format_version=[23]\n" + COMMON_LINES
-            + "matcher_count=(\\d)\n(?:format_ids=([0-9a-f]{16}(?:,[0-9a-f]{16})*)\n)?");
+    private static final Pattern PATTERN = Pattern.compile("format_version=[234]\n" + COMMON_LINES
+            + "matcher_count=(\\d)\n(?:format_ids=([0-9a-f]{16}(?:,[0-9a-f]{16})*)\n)?"
+            + "(?:generations=([0-9a-f]{16}(?:,[0-9a-f]{16}){8})\n)?");
 
     /** Returns null if {@code text} is damaged or of an unknown version. */
     static @Nullable Identity parseText(String text) {
         Matcher firstFields = FIRST_PATTERN.matcher(text);
         if (firstFields.matches()) {
-            return ofFields(firstFields, 0, null);
+            return ofFields(firstFields, 0, null, null);
         }
         Matcher fields = PATTERN.matcher(text);
-        Identity identity =
-                fields.lookingAt() ? ofFields(fields, Integer.parseInt(fields.group(4)), fields.group(5)) : null;
+        Identity identity = fields.lookingAt()
+                ? ofFields(fields, Integer.parseInt(fields.group(4)), fields.group(5), fields.group(6))
+                : null;
         return identity != null && identity.formatText().equals(text) ? identity : null;
     }
 
@@ -45,20 +55,31 @@ record Identity(String clusterId, String nodeName, Origin origin, int matcherCou
     }
 
     int getVersion() {
-        return formatIds.equals(FormatIds.ofLegacyCluster(matcherCount)) ? LEGACY_VERSION : VERSION;
+        if (!generations.equals(Generations.INITIAL)) {
+            return VERSION;
+        }
+        return formatIds.equals(FormatIds.ofLegacyCluster(matcherCount)) ? LEGACY_VERSION : UNFENCED_VERSION;
     }
 
     String formatText() {
         String lines = "format_version=" + getVersion() + "\ncluster_id=" + clusterId + "\nnode=" + nodeName
                 + "\norigin=" + origin + "\nmatcher_count=" + matcherCount + "\n"
-                + (getVersion() == LEGACY_VERSION ? "" : "format_ids=" + formatIds.formatText() + "\n");
+                + (getVersion() == LEGACY_VERSION ? "" : "format_ids=" + formatIds.formatText() + "\n")
+                + (getVersion() == VERSION ? "generations=" + generations.formatText() + "\n" : "");
         CRC32C crc = new CRC32C();
         crc.update(lines.getBytes(UTF_8));
         return lines + "checksum=" + crc.getValue() + "\n";
     }
 
-    private static Identity ofFields(Matcher fields, int matcherCount, @Nullable String idsText) {
+    private static Identity ofFields(
+            Matcher fields, int matcherCount, @Nullable String idsText, @Nullable String generationsText) {
         FormatIds ids = idsText == null ? FormatIds.ofLegacyCluster(matcherCount) : FormatIds.parseText(idsText);
-        return new Identity(fields.group(1), fields.group(2), Origin.valueOf(fields.group(3)), matcherCount, ids);
+        return new Identity(
+                fields.group(1),
+                fields.group(2),
+                Origin.valueOf(fields.group(3)),
+                matcherCount,
+                ids,
+                generationsText == null ? Generations.INITIAL : Generations.parseText(generationsText));
     }
 }

@@ -18,7 +18,7 @@ final class DataDirectoryTest {
     private static final long FORMAT_ID = 77;
 
     private final SimulatedDisk disk = new SimulatedDisk(1);
-    private final DataDirectory directory = new DataDirectory(disk, "venue", 3, NODE);
+    private final DataDirectory directory = new DataDirectory(disk, "venue", 3, NODE, Generations.INITIAL);
 
     @Test
     void formattingSurvivesAPowerLossAndHappensOnce() {
@@ -38,26 +38,27 @@ final class DataDirectoryTest {
     @Test
     void refusesAnotherClusterOrNode() {
         directory.format(FORMAT_ID, () -> {});
-        assertThatThrownBy(() -> new DataDirectory(disk, "staging", 3, NODE).open(() -> {}))
+        assertThatThrownBy(() -> new DataDirectory(disk, "staging", 3, NODE, Generations.INITIAL).open(() -> {}))
                 .hasMessage("the data directory belongs to cluster venue, expected staging");
-        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 3, NodeId.ofGateway(1)).open(() -> {}))
+        assertThatThrownBy(() ->
+                        new DataDirectory(disk, "venue", 3, NodeId.ofGateway(1), Generations.INITIAL).open(() -> {}))
                 .hasMessage("the data directory belongs to node matcher-1, expected gateway-1");
     }
 
     @Test
     void refusesAnotherMatcherCount() {
         directory.format(FORMAT_ID, () -> {});
-        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 1, NODE).open(() -> {}))
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 1, NODE, Generations.INITIAL).open(() -> {}))
                 .hasMessageContaining("matcher count of 3, but cluster.toml lists 1");
     }
 
     @Test
     void refusesAnUnknownVersionDespiteAnIntactCopy() {
         directory.format(FORMAT_ID, () -> {});
-        writeIdentity("format_version=4\nnew_field=1\n");
+        writeIdentity("format_version=5\nnew_field=1\n");
         assertThatThrownBy(() -> directory.open(() -> {}))
                 .isInstanceOf(UnsupportedVersionException.class)
-                .hasMessageStartingWith("the file identity has format version 4, expected 1 to 3");
+                .hasMessageStartingWith("the file identity has format version 5, expected 1 to 4");
     }
 
     @Test
@@ -67,14 +68,14 @@ final class DataDirectoryTest {
         assertThat(directory.open(migrationCount::incrementAndGet)).isEqualTo(Origin.FORMATTED);
         assertThat(directory.open(migrationCount::incrementAndGet)).isEqualTo(Origin.FORMATTED);
         assertThat(migrationCount).hasValue(1);
-        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE).open(() -> {}))
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE, Generations.INITIAL).open(() -> {}))
                 .isInstanceOf(DataDirectoryException.class);
     }
 
     @Test
     void keepsVersionTwoInLegacyClusterSoThatItCanRollBack() {
         directory.open(() -> {});
-        directory.writeFormatIds(FormatIds.ofLegacyCluster(3));
+        directory.updateIdentity(FormatIds.ofLegacyCluster(3), Generations.INITIAL);
 
         ByteBuffer bytes = ByteBuffer.allocate((int) disk.getFileSize(DataDirectory.IDENTITY_FILE));
         try (DiskFile file = disk.openFile(DataDirectory.IDENTITY_FILE)) {
@@ -88,7 +89,7 @@ final class DataDirectoryTest {
                         matcher_count=3
                         checksum=\\d+
                         """);
-        DataDirectory reopened = new DataDirectory(disk, "venue", 3, NODE);
+        DataDirectory reopened = new DataDirectory(disk, "venue", 3, NODE, Generations.INITIAL);
         reopened.open(() -> {});
         assertThat(reopened.getFormatIds()).isEqualTo(FormatIds.ofLegacyCluster(3));
     }
@@ -130,13 +131,13 @@ final class DataDirectoryTest {
 
     @Test
     void acceptsAnotherMatcherCountOnlyUntilReplacementHasJoinedCluster() {
-        new DataDirectory(disk, "venue", 5, NODE).open(() -> {});
+        new DataDirectory(disk, "venue", 5, NODE, Generations.INITIAL).open(() -> {});
 
         assertThat(directory.open(() -> {})).isEqualTo(Origin.REPLACEMENT);
         assertThat(directory.getFormatIds()).isEqualTo(FormatIds.ofUnknown(3));
 
-        directory.writeFormatIds(FormatIds.ofLegacyCluster(3));
-        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE).open(() -> {}))
+        directory.updateIdentity(FormatIds.ofLegacyCluster(3), Generations.INITIAL);
+        assertThatThrownBy(() -> new DataDirectory(disk, "venue", 5, NODE, Generations.INITIAL).open(() -> {}))
                 .hasMessageContaining("matcher count of 3, but cluster.toml lists 5");
     }
 

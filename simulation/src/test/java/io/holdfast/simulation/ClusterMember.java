@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.Agent;
@@ -93,16 +94,11 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
     }
 
     final void setListedGateways(List<GatewayConfig> gateways) {
-        config = new ClusterConfig(
-                        config.clusterId(),
-                        ClusterPlan.SECRET,
-                        config.matchers(),
-                        gateways,
-                        config.matcherSettings(),
-                        config.gatewaySettings(),
-                        config.sessions(),
-                        config.instruments())
-                .withControls(config.controls());
+        config = config.withNodes(config.matchers(), gateways, config.learners());
+    }
+
+    final void setListedMatchers(List<MatcherConfig> matchers) {
+        config = config.withNodes(matchers, config.gateways(), config.learners());
     }
 
     /** Selects the release of the next process. */

@@ -95,6 +95,16 @@ final class SimulatedCluster {
         members.subList(0, members.size() - 1).forEach(member -> member.setListedGatewayCount(gateways.size() - 1));
     }
 
+    /** Gives the ID of {@code old}, which may keep running, to a new machine with an empty disk. */
+    MatcherMember replaceMatcher(MatcherMember old) {
+        MatcherMember replacement = new MatcherMember(old.id.index(), old.plan, simulator, report, entryHashes);
+        replacement.node.getDisk().wipe();
+        replacement.faults.recordDiskLoss();
+        matchers.set(old.id.index(), replacement);
+        members.set(old.id.index(), replacement);
+        return replacement;
+    }
+
     /** Declares that committed entries are lost, so that others may take their indexes. */
     void forgetAppliedEntries() {
         entryHashes.clear();

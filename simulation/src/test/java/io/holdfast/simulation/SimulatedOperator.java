@@ -2,8 +2,10 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 
+import io.holdfast.config.MatcherConfig;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -23,8 +25,10 @@ import io.holdfast.protocol.sbe.NodeStatusDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.RaiseGenerationsEncoder;
 import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
+import io.holdfast.protocol.sbe.SetMatcherAddressEncoder;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -91,7 +95,33 @@ final class SimulatedOperator implements Agent, LinkHandler {
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .commandId(1)
                 .putPayload(payload, 0, payload.capacity());
-        sendMessage(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), reply -> {
+        sendCommand(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), onSuccess);
+    }
+
+    /** The fencing step of {@code holdfast replace-matcher} or {@code force-recovery}. */
+    static void raiseGenerations(
+            Simulator simulator, ClusterMember target, int matcherIndex, Generations generations, Runnable onSuccess) {
+        RaiseGenerationsEncoder command = new RaiseGenerationsEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .matcherIndex(matcherIndex)
+                .generation(generations.getGeneration(matcherIndex))
+                .recovery(generations.recovery())
+                .survivedRecovery(generations.survivedRecovery());
+        sendCommand(simulator, target, new UnsafeBuffer(command.buffer(), 0, command.limit()), onSuccess);
+    }
+
+    static void setMatcherAddress(Simulator simulator, ClusterMember target, int matcherIndex, MatcherConfig matcher) {
+        SetMatcherAddressEncoder command = new SetMatcherAddressEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .matcherIndex(matcherIndex)
+                .port(matcher.port())
+                .ipAddress(matcher.host());
+        sendMessage(simulator, target, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+    }
+
+    private static void sendCommand(
+            Simulator simulator, ClusterMember target, DirectBuffer command, Runnable onSuccess) {
+        sendMessage(simulator, target, command, reply -> {
             if (new CommandResultDecoder()
                             .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
                             .outcome()

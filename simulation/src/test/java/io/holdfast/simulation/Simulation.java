@@ -70,6 +70,8 @@ final class Simulation {
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());
+            } else if (ReplacementSchedule.isUsedBy(seed, plan)) {
+                new ReplacementSchedule(simulation, random).injectFaults();
             } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();
             } else if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {

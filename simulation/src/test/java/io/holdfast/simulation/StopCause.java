@@ -8,6 +8,7 @@ enum StopCause {
     LOST_IDENTITY(
             "a lost identity", "identity.copy in the data|identity has format version|identity(.copy)?: Input/output"),
     IO_ERROR("an I/O error", "Input/output error"),
+    FENCED("a replacement", "has fenced"),
     RETIREMENT("a retirement", "has been retired"),
     OLD_RELEASE("a later cluster version", "upgrade this|the cluster state in .* has format version");
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** The result of sending one request to several nodes, where one node's failure does not stop the rest. */
-record Broadcast(List<String> confirmedNodes, List<CommandException> failures) {
+record Broadcast(List<NodeId> confirmedNodes, List<CommandException> failures) {
     static Broadcast sendToNodes(OperatorClient client, List<NodeId> nodes, NodeRequest request) {
         return sendToEachNode(client, nodes, _ -> request);
     }
@@ -21,7 +21,7 @@ record Broadcast(List<String> confirmedNodes, List<CommandException> failures) {
         for (NodeId node : nodes) {
             try {
                 client.sendCommand(node, createRequest.apply(node), "the request to " + node);
-                broadcast.confirmedNodes.add(node.toString());
+                broadcast.confirmedNodes.add(node);
             } catch (CommandException e) {
                 broadcast.failures.add(e);
             }
@@ -30,11 +30,11 @@ record Broadcast(List<String> confirmedNodes, List<CommandException> failures) {
     }
 
     String describeNodes() {
-        return confirmedNodes.isEmpty() ? "no node" : String.join(", ", confirmedNodes);
+        return confirmedNodes.isEmpty() ? "no node" : String.join(", ", listNodeNames());
     }
 
     Row toRow() {
-        return new Row().addValue("nodes", confirmedNodes).addValue("failures", listFailureMessages());
+        return new Row().addValue("nodes", listNodeNames()).addValue("failures", listFailureMessages());
     }
 
     /** The exit code is REFUSED only if every failed node answered; otherwise an outcome is unknown. */
@@ -45,6 +45,10 @@ record Broadcast(List<String> confirmedNodes, List<CommandException> failures) {
                     isRefused ? CommandException.REFUSED : CommandException.UNAVAILABLE,
                     String.join("; ", listFailureMessages()));
         }
+    }
+
+    private List<String> listNodeNames() {
+        return confirmedNodes.stream().map(NodeId::toString).toList();
     }
 
     private List<String> listFailureMessages() {

@@ -13,15 +13,11 @@ import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -155,15 +151,15 @@ public final class NodeAdminCommands {
             }
             ClusterStatus status = queryLeaderlessCluster(client);
             List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
+            Membership membership = new Membership(file.config().matchers().size());
+            new MatcherFencing(client, membership, status).fenceAbsentMatchers();
             Broadcast broadcast = forceMatchers(client, matchers, status);
+            boolean isMajorityForced = membership.isQuorum(Membership.toSet(broadcast.confirmedNodes()));
             // The first matchers can elect a leader, after which the last one is no longer recovering.
-            if (broadcast.confirmedNodes().size() <= file.config().matchers().size() / 2) {
+            if (!isMajorityForced) {
                 broadcast.checkFailures();
             }
-            String note = waitForRecovery(
-                    client,
-                    broadcast,
-                    broadcast.confirmedNodes().size() > file.config().matchers().size() / 2);
+            String note = waitForRecovery(client, broadcast, isMajorityForced);
             output.printResult(
                     "Opened the recovery gate of " + broadcast.describeNodes() + ": " + note + ".",
                     broadcast.toRow().addValue("note", note));
@@ -247,74 +243,6 @@ public final class NodeAdminCommands {
                             () -> new CommandException(
                                     prefix
                                             + "the leader has recorded no loss, so trading is NOT suspended and IDs may be issued again"));
-        }
-    }
-
-    /** {@code holdfast replace-matcher}. */
-    @Command(
-            name = "replace-matcher",
-            description = "Move a matcher's ID to a new host, without a restart of the others.")
-    public static final class ReplaceMatcher extends AdminCommand {
-        @Parameters(paramLabel = "MATCHER", description = "For example matcher-2. It must be stopped.")
-        private String matcherName = "";
-
-        @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host.")
-        private String host = "";
-
-        @Override
-        boolean needsConfigLock() {
-            return true;
-        }
-
-        @Override
-        void runCommand(ClusterFile file, OperatorClient client) {
-            NodeId matcher = parseMatcher(file, matcherName);
-            String ipAddress = resolveHost();
-            // Two processes under one ID could both vote. A repeat of this command finds the new one, which is
-            // harmless.
-            boolean isMoving =
-                    !file.config().matchers().get(matcher.index()).host().equals(host);
-            ClusterStatus status = client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT);
-            if (isMoving && status.getNode(matcher).state() != null) {
-                throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
-            }
-            Map<Boolean, List<NodeId>> nodesByReachability = status.nodes().stream()
-                    .filter(node -> !node.node().equals(matcher))
-                    .collect(Collectors.partitioningBy(
-                            node -> node.state() != null, Collectors.mapping(NodeStatus::node, Collectors.toList())));
-            List<NodeId> otherNodes = nodesByReachability.getOrDefault(true, List.of());
-            List<String> absentNames = nodesByReachability.getOrDefault(false, List.of()).stream()
-                    .map(NodeId::toString)
-                    .toList();
-            int port = file.config().matchers().get(matcher.index()).port();
-            Broadcast broadcast = file.replaceMatcherHost(matcher.index(), host, () -> {
-                // A node below version 4 accepts only a literal, and keeps it until its upgrade.
-                Broadcast result = Broadcast.sendToEachNode(
-                        client,
-                        otherNodes,
-                        node -> Requests.createSetMatcherAddress(
-                                matcher.index(),
-                                status.getNode(node).maxVersion() >= ClusterVersion.V4 ? host : ipAddress,
-                                port));
-                result.checkFailures();
-                return result;
-            });
-            output.printResult(
-                    "Rewrote " + file.path() + " and told " + broadcast.describeNodes() + ". Copy the file to every "
-                            + "host, then start " + matcher + " on " + host + " with an empty data directory."
-                            + (absentNames.isEmpty()
-                                    ? ""
-                                    : " Start these unreachable nodes with the new file, or repeat this command once they answer: "
-                                            + String.join(", ", absentNames)),
-                    broadcast.toRow().addValue("host", host).addValue("unreachable", absentNames));
-        }
-
-        private String resolveHost() {
-            try {
-                return InetAddress.getByName(checkHost("--host", host)).getHostAddress();
-            } catch (UnknownHostException e) {
-                throw new IllegalArgumentException("--host cannot be resolved: " + e.getMessage(), e);
-            }
         }
     }
 }

@@ -141,13 +141,14 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
         return path.resolveSibling(BrokersFile.FILE_NAME);
     }
 
-    /** Rewrites the host of one matcher, and its {@code bind_host} if that named the old host, if the result is valid and {@code commit} then returns. */
-    public <T> T replaceMatcherHost(int matcherIndex, String host, Supplier<T> commit) {
+    /** Rewrites the host and the generation of one matcher, and its {@code bind_host} if that named the old host, if the result is valid and {@code commit} then returns. */
+    public <T> T replaceMatcher(int matcherIndex, String host, long generation, Supplier<T> commit) {
         TomlDocument document = new TomlDocument(path);
         Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
         boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
         TomlDocument newDocument = document.replaceValues(
-                table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host));
+                        table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host))
+                .setLiteral(table, "generation", Long.toString(generation), "host");
         validateNodeTables(newDocument);
         T result = commit.get();
         newDocument.writeFile();
@@ -180,7 +181,8 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
     public void retireGateway(int gatewayIndex, Runnable commit) {
         TomlDocument document = new TomlDocument(path);
         writeAfterCommit(
-                document.setFlag(new NodeTables(document).listGatewayTables().get(gatewayIndex), "retired", "id"),
+                document.setLiteral(
+                        new NodeTables(document).listGatewayTables().get(gatewayIndex), "retired", "true", "id"),
                 commit);
     }
 

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /** Reads the tables of the matchers, gateways and learners, and checks that no two nodes share an ID or address. */
 final class NodeTables {
-    private static final List<String> MATCHER_KEYS = List.of("id", "host", "bind_host", "port", "metrics_port");
+    private static final List<String> MATCHER_KEYS =
+            List.of("id", "host", "bind_host", "port", "metrics_port", "generation");
     private static final List<String> GATEWAY_KEYS =
             List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port", "retired");
 
@@ -42,7 +43,8 @@ final class NodeTables {
                     host,
                     table.getHost("bind_host", host),
                     reservePort(table, "port", table.getPort("port")),
-                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port")),
+                    table.getLong("generation", 0, Long.MAX_VALUE / 2, 0)));
         }
         return matchers;
     }

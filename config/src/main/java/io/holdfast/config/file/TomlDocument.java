@@ -96,13 +96,13 @@ final class TomlDocument {
                 file, Stream.concat(lines.stream(), text.lines()).toList());
     }
 
-    /** Returns a copy in which {@code key} of {@code table} is true. A new line goes after that of {@code previousKey}. */
-    TomlDocument setFlag(Fields table, String key, String previousKey) {
+    /** Returns a copy in which {@code key} of {@code table} is {@code literal}. A new line goes after that of {@code previousKey}. */
+    TomlDocument setLiteral(Fields table, String key, String literal, String previousKey) {
         List<String> newLines = new ArrayList<>(lines);
         if (table.hasValue(key)) {
-            newLines.set(table.getLineNumber(key) - 1, key + " = true");
+            newLines.set(table.getLineNumber(key) - 1, key + " = " + literal);
         } else {
-            newLines.add(table.getLineNumber(previousKey), key + " = true");
+            newLines.add(table.getLineNumber(previousKey), key + " = " + literal);
         }
         return new TomlDocument(file, newLines);
     }

@@ -158,12 +158,13 @@ class ClusterFileTest {
     }
 
     @Test
-    void rewritesOnlyTheHostOfOneMatcher() throws IOException {
+    void rewritesOnlyHostAndGenerationOfOneMatcher() throws IOException {
         ClusterFile file = readFile(TEXT);
-        file.replaceMatcherHost(0, "localhost", () -> true);
-        assertThat(Files.readString(file.path())).isEqualTo(TEXT.replaceFirst("127.0.0.1", "localhost"));
+        file.replaceMatcher(0, "localhost", 7, () -> true);
+        assertThat(Files.readString(file.path()))
+                .isEqualTo(TEXT.replaceFirst("127.0.0.1(.*)", "localhost$1\ngeneration = 7"));
         assertThat(ClusterFile.readFile(file.path()).config().matchers())
-                .containsExactly(new MatcherConfig("localhost", 9000, 0));
+                .containsExactly(new MatcherConfig("localhost", "localhost", 9000, 0, 7));
     }
 
     private ClusterFile readFile(String text) throws IOException {

@@ -34,6 +34,13 @@ public record ClusterStatus(List<NodeStatus> nodes) {
                         () -> nodes.stream().mapToLong(NodeStatus::term).max().orElse(0));
     }
 
+    public List<NodeId> listReachableNodes() {
+        return nodes.stream()
+                .filter(node -> node.state() != null)
+                .map(NodeStatus::node)
+                .toList();
+    }
+
     public NodeStatus getNode(NodeId id) {
         return nodes.stream().filter(node -> node.node().equals(id)).findFirst().orElseThrow();
     }

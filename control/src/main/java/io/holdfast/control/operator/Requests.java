@@ -2,6 +2,7 @@ package io.holdfast.control.operator;
 
 import io.holdfast.admin.HistoryFile;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.platform.Generations;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
@@ -26,7 +27,9 @@ import io.holdfast.protocol.sbe.OperatorCommandEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
+import io.holdfast.protocol.sbe.QueryGenerationsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.RaiseGenerationsEncoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
@@ -219,6 +222,25 @@ public final class Requests {
                 .matcherIndex(matcherIndex)
                 .port(port)
                 .ipAddress(ipAddress)
+                .limit());
+    }
+
+    public static NodeRequest createQueryGenerations() {
+        return commandId -> encodeMessage((buffer, header) -> new QueryGenerationsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    /** Of the matchers' generations, it carries only that of {@code matcherIndex}. */
+    public static NodeRequest createRaiseGenerations(int matcherIndex, Generations generations) {
+        return commandId -> encodeMessage((buffer, header) -> new RaiseGenerationsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .matcherIndex(matcherIndex)
+                .generation(generations.getGeneration(matcherIndex))
+                .recovery(generations.recovery())
+                .survivedRecovery(generations.survivedRecovery())
                 .limit());
     }
 

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.holdfast.platform.FormatIds;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.PeerFilter.Verdict;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes and checks the handshake messages.
@@ -26,7 +28,8 @@ import javax.crypto.spec.SecretKeySpec;
  * proof: HMAC-SHA256(key, sender's role | dialer's hello and extension | acceptor's | TLS channel binding), or zeros to
  *        refuse the peer's proof
  * format IDs: count (1) | 7 IDs (8 each, zero-padded)
- * verdict: accept, retry, refuse or duplicate, eight times (1 each), so that damage cannot turn one into another
+ * generations: 7 of the matchers, recovery, survived recovery (8 each) | CRC-32C (4); between nodes of cluster version 5
+ * verdict: accept, retry, refuse, duplicate or outdated, eight times (1 each), so that damage cannot turn one into another
  * </pre>
  *
  * Only the hello and its proof are sent unless both hellos have the marker. An earlier release takes that for a part of
@@ -44,6 +47,7 @@ final class Authenticator {
     static final int MAX_ID_COUNT = 7;
     private static final int FORMAT_IDS_CHECKSUM_OFFSET = 1 + MAX_ID_COUNT * Long.BYTES;
     static final int FORMAT_IDS_LENGTH = FORMAT_IDS_CHECKSUM_OFFSET + Integer.BYTES;
+    static final int GENERATIONS_LENGTH = Generations.ENCODED_LENGTH + Integer.BYTES;
     static final int VERDICT_LENGTH = 8;
 
     private static final int MAGIC = 0x4B4C4648;
@@ -63,7 +67,7 @@ final class Authenticator {
 
     /** The index in this list is the wire code. */
     private static final List<Verdict> VERDICTS =
-            List.of(Verdict.REFUSE, Verdict.RETRY, Verdict.ACCEPT, Verdict.DUPLICATE);
+            List.of(Verdict.REFUSE, Verdict.RETRY, Verdict.ACCEPT, Verdict.DUPLICATE, Verdict.OUTDATED);
 
     /** The peer must not get a link. The message names the cause and holds no secret. */
     static final class RefusedException extends Exception {
@@ -205,13 +209,13 @@ final class Authenticator {
         ByteBuffer message = ByteBuffer.allocate(FORMAT_IDS_LENGTH).order(LITTLE_ENDIAN);
         message.put((byte) ids.values().size());
         ids.values().forEach(message::putLong);
-        return message.putInt(FORMAT_IDS_CHECKSUM_OFFSET, computeFormatIdsChecksum(message.array()))
+        return message.putInt(FORMAT_IDS_CHECKSUM_OFFSET, computeChecksum(message.array(), FORMAT_IDS_CHECKSUM_OFFSET))
                 .array();
     }
 
     FormatIds decodeFormatIds(byte[] input) throws RefusedException {
         ByteBuffer message = ByteBuffer.wrap(input).order(LITTLE_ENDIAN);
-        if (message.getInt(FORMAT_IDS_CHECKSUM_OFFSET) != computeFormatIdsChecksum(input)) {
+        if (message.getInt(FORMAT_IDS_CHECKSUM_OFFSET) != computeChecksum(input, FORMAT_IDS_CHECKSUM_OFFSET)) {
             throw new RefusedException("the format IDs have an invalid checksum; the network damages data");
         }
         int count = message.get();
@@ -219,6 +223,28 @@ final class Authenticator {
             throw new RefusedException("the peer has " + count + " format IDs, expected " + credentials.matcherCount());
         }
         return new FormatIds(Stream.generate(message::getLong).limit(count).toList());
+    }
+
+    boolean exchangesGenerations(PeerHello peer) {
+        return Math.min(credentials.maxVersion(), peer.maxVersion()) >= GenerationFence.FIRST_VERSION
+                && localId.kind() != NodeId.Kind.OPERATOR
+                && peer.nodeId().kind() != NodeId.Kind.OPERATOR;
+    }
+
+    static byte[] encodeGenerations(Generations generations) {
+        byte[] values = generations.encodeBytes();
+        return ByteBuffer.allocate(GENERATIONS_LENGTH)
+                .order(LITTLE_ENDIAN)
+                .put(values)
+                .putInt(computeChecksum(values, values.length))
+                .array();
+    }
+
+    static Generations decodeGenerations(byte[] message) throws RefusedException {
+        if (readInt(message, Generations.ENCODED_LENGTH) != computeChecksum(message, Generations.ENCODED_LENGTH)) {
+            throw new RefusedException("the generations have an invalid checksum; the network damages data");
+        }
+        return Generations.decodeBytes(new UnsafeBuffer(message), 0);
     }
 
     static byte[] encodeVerdict(Verdict verdict) {
@@ -234,9 +260,9 @@ final class Authenticator {
                 .orElse(Verdict.REFUSE);
     }
 
-    private static int computeFormatIdsChecksum(byte[] message) {
+    private static int computeChecksum(byte[] message, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(message, 0, FORMAT_IDS_CHECKSUM_OFFSET);
+        checksum.update(message, 0, length);
         return (int) checksum.getValue();
     }
 

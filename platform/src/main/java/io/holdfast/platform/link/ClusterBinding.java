@@ -4,17 +4,22 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FormatIds;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps apart the nodes of clusters that were formatted with the same configuration. A formatted or empty data directory
- * is bound, once, to the first majority of matchers whose {@link FormatIds} agree. See journal/decisions/format-ids.md.
+ * is bound, once, to the first majority of matchers whose {@link FormatIds} agree. From then on it also keeps out
+ * the matchers that the {@link Generations} exclude. See journal/decisions/format-ids.md.
  */
 public final class ClusterBinding implements PeerFilter {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
@@ -30,6 +35,10 @@ public final class ClusterBinding implements PeerFilter {
     /** What each matcher, this one included, last presented. */
     private final FormatIds[] matcherIds;
 
+    private final Generations[] matcherGenerations;
+    private final GenerationFence fence;
+    private final List<Runnable> durabilityCallbacks = new ArrayList<>();
+    private Generations durableGenerations;
     private FormatIds ids;
     private FormatIds durableIds;
 
@@ -52,6 +61,33 @@ public final class ClusterBinding implements PeerFilter {
         provisionalIds = ids;
         matcherIds = new FormatIds[ids.values().size()];
         Arrays.setAll(matcherIds, index -> nodeId.equals(NodeId.ofMatcher(index)) ? ids : FormatIds.NONE);
+        matcherGenerations = new Generations[matcherIds.length];
+        Arrays.fill(matcherGenerations, Generations.INITIAL);
+        durableGenerations = directory.getGenerations();
+        fence = new GenerationFence(environment, nodeId, durableGenerations, ids.coversMajority(), this::storeIdentity);
+    }
+
+    @Override
+    public Optional<GenerationFence> findFence() {
+        return Optional.of(fence);
+    }
+
+    /** Any loop may call it. */
+    public Generations getGenerations() {
+        return fence.getGenerations();
+    }
+
+    /**
+     * Merges an operator's generations. Any loop may call it. {@code onStored} runs on this object's loop, once they
+     * are durable.
+     */
+    public void raiseGenerations(Generations requested, Runnable onStored) {
+        environment.execute(() -> {
+            if (fence.mergeFromOperator(requested)) {
+                durabilityCallbacks.add(onStored);
+                storeIdentity();
+            }
+        });
     }
 
     @Override
@@ -65,9 +101,11 @@ public final class ClusterBinding implements PeerFilter {
     }
 
     @Override
-    public Verdict checkPeer(NodeId peer, FormatIds peerIds) {
+    public Verdict checkPeer(NodeId peer, FormatIds peerIds, Generations peerGenerations) {
         if (isMatcher(peer) && peer.index() < matcherIds.length) {
             matcherIds[peer.index()] = peerIds;
+            // An empty directory may have been part of a forced recovery of another cluster.
+            matcherGenerations[peer.index()] = peerIds.isUnknown() ? peerGenerations.withRecovery(0) : peerGenerations;
         }
         if (isServing && ids.isUnknown() && peer.kind() == NodeId.Kind.GATEWAY) {
             adoptOrGenerateIds(peerIds);
@@ -79,7 +117,7 @@ public final class ClusterBinding implements PeerFilter {
             }
         }
         if (!ids.coversMajority()) {
-            return checkProvisionally(peer, peerIds);
+            return isFenced(peer, peerIds, peerGenerations) ? Verdict.OUTDATED : checkProvisionally(peer, peerIds);
         }
         boolean isForeign = ids.conflictsWith(peerIds);
         storeIds(isForeign ? ids : ids.mergeWith(peerIds));
@@ -87,8 +125,24 @@ public final class ClusterBinding implements PeerFilter {
             stopIfMajorityIsForeign();
             return Verdict.REFUSE;
         }
+        // A matcher does not believe a gateway's generations, so a gateway is no witness for one that lacks them.
+        if (isFenced(peer, peerIds, peerGenerations)
+                || (isMatcher(peer) && !isMatcher(nodeId) && !peerGenerations.covers(getGenerations()))) {
+            return Verdict.OUTDATED;
+        }
         // No log entry may be durable before the binding is. A gateway must serve even while its disk fails.
-        return durableIds.coversMajority() || !isMatcher(nodeId) ? Verdict.ACCEPT : Verdict.RETRY;
+        return (durableIds.coversMajority() && areGenerationsDurable()) || !isMatcher(nodeId)
+                ? Verdict.ACCEPT
+                : Verdict.RETRY;
+    }
+
+    private boolean isFenced(NodeId peer, FormatIds peerIds, Generations peerGenerations) {
+        return getGenerations().isReplaced(peer, peerGenerations)
+                || (peerIds.coversMajority() && getGenerations().hasMissedRecovery(peer, peerGenerations));
+    }
+
+    private boolean areGenerationsDurable() {
+        return durableGenerations.equals(getGenerations());
     }
 
     /** Binds a matcher that serves although no majority had an ID, as after a forced recovery. */
@@ -161,26 +215,49 @@ public final class ClusterBinding implements PeerFilter {
         }
     }
 
-    /** A failed write is repeated at the next handshake. */
     private void storeIds(FormatIds newIds) {
         ids = newIds;
-        if (isWriting || newIds.equals(durableIds)) {
+        // A replacement that stops because of an outdated cluster.toml stays unbound, and so needs no new directory.
+        if (!ids.coversMajority() || mergeMatcherGenerations()) {
+            storeIdentity();
+        }
+    }
+
+    /** Returns false if this node stops. */
+    private boolean mergeMatcherGenerations() {
+        Generations merged = isServing ? getGenerations() : Generations.INITIAL;
+        for (int index = 0; index < matcherIds.length; index++) {
+            merged = ids.conflictsWith(matcherIds[index]) ? merged : merged.mergeWith(matcherGenerations[index]);
+        }
+        return fence.isBound() ? fence.mergeFromMatcher(merged) : fence.bindToCluster(merged);
+    }
+
+    /** A failed write is repeated at the next handshake. */
+    private void storeIdentity() {
+        if (areGenerationsDurable()) {
+            durabilityCallbacks.forEach(Runnable::run);
+            durabilityCallbacks.clear();
+        }
+        FormatIds newIds = ids;
+        Generations newGenerations = getGenerations();
+        if (isWriting || (newIds.equals(durableIds) && newGenerations.equals(durableGenerations))) {
             return;
         }
         isWriting = true;
         AtomicBoolean isDurable = new AtomicBoolean();
-        worker.submit(new CallbackTask(() -> isDurable.set(tryWriteIds(newIds)), () -> {
+        worker.submit(new CallbackTask(() -> isDurable.set(tryWriteIdentity(newIds, newGenerations)), () -> {
             isWriting = false;
             if (isDurable.get()) {
                 durableIds = newIds;
-                storeIds(ids);
+                durableGenerations = newGenerations;
+                storeIdentity();
             }
         }));
     }
 
-    private boolean tryWriteIds(FormatIds newIds) {
+    private boolean tryWriteIdentity(FormatIds newIds, Generations newGenerations) {
         try {
-            directory.writeFormatIds(newIds);
+            directory.updateIdentity(newIds, newGenerations);
             return true;
         } catch (UncheckedIOException e) {
             LOG.warn("the file {} was not updated: {}", DataDirectory.IDENTITY_FILE, e.getMessage());

@@ -34,6 +34,7 @@ final class FramedLink implements Link, ConnectionHandler {
     private final Environment environment;
     private final Connection connection;
     private final PeerHello peer;
+    private final GenerationExchange generations;
     private final LinkHandler handler;
     private final long livenessTimeoutNs;
     private final SendQueue sendQueue;
@@ -61,6 +62,7 @@ final class FramedLink implements Link, ConnectionHandler {
             Environment environment,
             Connection connection,
             PeerHello peer,
+            GenerationExchange generations,
             LinkHandler handler,
             LinkTransport.Options options,
             Supplier<FrameCompressor> compressorSource) {
@@ -68,6 +70,7 @@ final class FramedLink implements Link, ConnectionHandler {
         this.environment = environment;
         this.connection = connection;
         this.peer = peer;
+        this.generations = generations;
         this.handler = handler;
         this.livenessTimeoutNs = options.livenessTimeoutNs();
         this.isCompressed = options.isCompressed()
@@ -188,6 +191,10 @@ final class FramedLink implements Link, ConnectionHandler {
         return "link to " + getPeer();
     }
 
+    void publishGenerations() {
+        generations.publishChange(this);
+    }
+
     /** Offers an unconsumed message again, and returns the count of messages consumed. */
     int retryStalledInput() {
         return isInputStalled ? dispatchMessages() : 0;
@@ -295,7 +302,8 @@ final class FramedLink implements Link, ConnectionHandler {
                 expandBlock(encodedLength - PREFIX_LENGTH);
             } else if (!isChecked && !isFrameIntact(length)) {
                 closeDamaged("checksum");
-            } else if (handler.onMessage(this, input, inputStart + PREFIX_LENGTH, length)) {
+            } else if (generations.tryReadUpdate(this, input, inputStart + PREFIX_LENGTH, length)
+                    || handler.onMessage(this, input, inputStart + PREFIX_LENGTH, length)) {
                 inputStart += OVERHEAD_LENGTH + length;
                 receivedFrameCount++;
                 isChecked = false;

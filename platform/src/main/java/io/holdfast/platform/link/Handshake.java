@@ -8,19 +8,21 @@ import static java.util.Objects.requireNonNull;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.FormatIds;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Authenticator.RefusedException;
 import io.holdfast.platform.link.PeerFilter.Verdict;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual challenge-response on one connection: hellos and their extensions, dialer's proof, acceptor's proof. The
  * acceptor answers even a hello that it refuses, so that the dialer finds the same mismatch. Then each end sends its
- * format IDs, and its verdict on the other's. It reads no byte beyond the handshake, and afterwards forwards the
+ * format IDs and generations, and its verdict on the other's. It reads no byte beyond the handshake, and afterwards forwards the
  * connection's events to the link.
  */
 final class Handshake implements ConnectionHandler {
@@ -28,6 +30,7 @@ final class Handshake implements ConnectionHandler {
             + Authenticator.EXTENSION_LENGTH
             + PROOF_LENGTH
             + Authenticator.FORMAT_IDS_LENGTH
+            + Authenticator.GENERATIONS_LENGTH
             + Authenticator.VERDICT_LENGTH;
     private static final long CONNECT_TIMEOUT_NS = 500_000_000;
     private static final long HANDSHAKE_TIMEOUT_NS = 3_000_000_000L;
@@ -39,6 +42,7 @@ final class Handshake implements ConnectionHandler {
         EXTENSION,
         PROOF,
         FORMAT_IDS,
+        GENERATIONS,
         VERDICT
     }
 
@@ -46,7 +50,7 @@ final class Handshake implements ConnectionHandler {
     interface Listener {
         /** Returns the handler of the connection's further events, or null if it has detached or closed the connection. */
         @Nullable
-        ConnectionHandler onAuthenticated(Connection connection, PeerHello peer);
+        ConnectionHandler onAuthenticated(Connection connection, PeerHello peer, GenerationExchange generations);
 
         /** {@code isRefusal} tells a mismatch of configuration from a network failure. */
         void onFailed(String reason, boolean isRefusal);
@@ -54,6 +58,7 @@ final class Handshake implements ConnectionHandler {
 
     private final Authenticator authenticator;
     private final PeerFilter filter;
+    private final GenerationFence fence;
     private final DuplicateDetector duplicates;
     private final Keyring keyring;
     private final @Nullable NodeId dialedPeer;
@@ -67,6 +72,9 @@ final class Handshake implements ConnectionHandler {
     private @Nullable NodeId peerId;
     private @Nullable PeerHello peer;
     private byte[] transcript = new byte[0];
+    private FormatIds peerIds = FormatIds.NONE;
+    private Generations sentGenerations = Generations.INITIAL;
+    private @Nullable Generations peerGenerations;
     private Step step = Step.PREAMBLE;
     private int messageOffset;
     private @Nullable ConnectionHandler successor;
@@ -85,12 +93,14 @@ final class Handshake implements ConnectionHandler {
     Handshake(
             Authenticator authenticator,
             PeerFilter filter,
+            GenerationFence fence,
             DuplicateDetector duplicates,
             @Nullable NodeId dialedPeer,
             Listener listener,
             long nowNs) {
         this.authenticator = authenticator;
         this.filter = filter;
+        this.fence = fence;
         this.duplicates = duplicates;
         this.keyring = authenticator.getKeyring();
         this.dialedPeer = dialedPeer;
@@ -193,6 +203,7 @@ final class Handshake implements ConnectionHandler {
             case EXTENSION -> handleExtension(message);
             case PROOF -> handleProof(message);
             case FORMAT_IDS -> handleFormatIds(message);
+            case GENERATIONS -> handleGenerations(message);
             case VERDICT -> handleVerdict(Authenticator.decodeVerdict(message));
         }
     }
@@ -259,11 +270,17 @@ final class Handshake implements ConnectionHandler {
                             ? " has a different cluster secret, or accepts none"
                             : " does not accept this process's credential, or lacks the private key of its own"));
         }
+        sentGenerations = fence.getGenerations();
         if (Authenticator.announcesExtension(input)) {
             expectMessage(Step.FORMAT_IDS, Authenticator.FORMAT_IDS_LENGTH);
-            sendMessage(Authenticator.encodeFormatIds(filter.getFormatIds()));
+            queueMessage(Authenticator.encodeFormatIds(filter.getFormatIds()));
+            if (authenticator.exchangesGenerations(requireNonNull(peer))) {
+                queueMessage(Authenticator.encodeGenerations(sentGenerations));
+            }
+            flushOutput();
         } else {
-            checkPeer(authenticator.getImpliedFormatIds(getPeerId()));
+            peerIds = authenticator.getImpliedFormatIds(getPeerId());
+            checkPeer();
             handleVerdict(Verdict.ACCEPT);
         }
     }
@@ -273,13 +290,35 @@ final class Handshake implements ConnectionHandler {
     }
 
     private void handleFormatIds(byte[] message) throws RefusedException {
-        checkPeer(authenticator.decodeFormatIds(message));
+        peerIds = authenticator.decodeFormatIds(message);
+        if (authenticator.exchangesGenerations(requireNonNull(peer))) {
+            expectMessage(Step.GENERATIONS, Authenticator.GENERATIONS_LENGTH);
+        } else {
+            sendVerdict();
+        }
+    }
+
+    private void handleGenerations(byte[] message) throws RefusedException {
+        peerGenerations = Authenticator.decodeGenerations(message);
+        sendVerdict();
+    }
+
+    private void sendVerdict() {
+        checkPeer();
         expectMessage(Step.VERDICT, Authenticator.VERDICT_LENGTH);
         sendMessage(Authenticator.encodeVerdict(localVerdict));
     }
 
-    private void checkPeer(FormatIds peerIds) {
-        localVerdict = peerIds.equals(FormatIds.NONE) ? Verdict.ACCEPT : filter.checkPeer(getPeerId(), peerIds);
+    private void checkPeer() {
+        if (peerIds.equals(FormatIds.NONE)) {
+            localVerdict = Verdict.ACCEPT;
+        } else if (peerGenerations == null && !sentGenerations.equals(Generations.INITIAL)) {
+            // An earlier release would count this node together with a fenced matcher.
+            localVerdict = Verdict.OUTDATED;
+        } else {
+            localVerdict = filter.checkPeer(
+                    getPeerId(), peerIds, Objects.requireNonNullElse(peerGenerations, Generations.INITIAL));
+        }
         if (localVerdict == Verdict.ACCEPT && duplicates.checkProcess(requireNonNull(peer), startNs)) {
             localVerdict = Verdict.DUPLICATE;
         }
@@ -297,6 +336,16 @@ final class Handshake implements ConnectionHandler {
             throw new RefusedException(
                     "the data directory of " + getPeerId() + " is from another `holdfast format` than this node's");
         }
+        if (localVerdict == Verdict.OUTDATED) {
+            throw new RefusedException(getPeerId()
+                    + (peerGenerations == null
+                            ? " runs a release that cannot fence the matchers that this cluster has given up; upgrade it"
+                            : " has missed a `holdfast replace-matcher` or `holdfast force-recovery`"));
+        }
+        if (peerVerdict == Verdict.OUTDATED) {
+            abort("this node has missed a `holdfast replace-matcher` or `holdfast force-recovery`");
+            return;
+        }
         if (localVerdict == Verdict.RETRY || peerVerdict == Verdict.RETRY) {
             abort("a new data directory is not yet bound to a majority of the matchers");
             return;
@@ -310,9 +359,13 @@ final class Handshake implements ConnectionHandler {
     }
 
     private void sendMessage(byte[] message) {
+        queueMessage(message);
+        flushOutput();
+    }
+
+    private void queueMessage(byte[] message) {
         outputBuffer.putBytes(queuedBytes, message);
         queuedBytes += message.length;
-        flushOutput();
     }
 
     private void flushOutput() {
@@ -325,7 +378,8 @@ final class Handshake implements ConnectionHandler {
         sentBytes += byteCount;
         if (isPeerAccepted && sentBytes == queuedBytes && !isFinished) {
             isFinished = true;
-            successor = listener.onAuthenticated(target, requireNonNull(peer));
+            successor = listener.onAuthenticated(
+                    target, requireNonNull(peer), new GenerationExchange(fence, sentGenerations, peerGenerations));
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The open links of one event loop. It keeps at most one per matcher or gateway. */
+/** The open links of one event loop. It keeps at most one per node. */
 public final class LinkGroup implements Agent {
     /** Timers need no wake-up request, because an idle loop iterates every 10 ms. */
     static final long TIMER_INTERVAL_NS = 5_000_000;
@@ -38,8 +38,12 @@ public final class LinkGroup implements Agent {
         }
         int workCount = 0;
         for (int i = 0; i < links.size(); i++) {
+            workCount += links.get(i).retryStalledInput();
+        }
+        // After all input, so that the handler drops a fenced peer before it counts what followed the update.
+        for (int i = 0; i < links.size(); i++) {
             FramedLink link = links.get(i);
-            workCount += link.retryStalledInput();
+            link.publishGenerations();
             if (link.reportIfClosed()) {
                 links.remove(i--);
                 closeListener.accept(link.getPeer());
@@ -56,7 +60,9 @@ public final class LinkGroup implements Agent {
         }
     }
 
-    FramedLink openLink(Connection connection, PeerHello hello, LinkHandler handler) {
+    FramedLink openLink(Connection connection, PeerHello hello, GenerationExchange generations, LinkHandler handler) {
+        // The new peer may be a replacement, which relies on this node to have fenced its predecessor.
+        links.forEach(FramedLink::publishGenerations);
         NodeId peer = hello.nodeId();
         FramedLink olderLink = peer.kind() == NodeId.Kind.OPERATOR ? null : findLink(peer);
         if (olderLink != null) {
@@ -65,8 +71,10 @@ public final class LinkGroup implements Agent {
             olderLink.reportIfClosed();
             closeListener.accept(peer);
         }
-        FramedLink link = new FramedLink(environment, connection, hello, handler, options, this::getCompressor);
+        FramedLink link =
+                new FramedLink(environment, connection, hello, generations, handler, options, this::getCompressor);
         links.add(link);
+        link.publishGenerations();
         handler.onLinkOpened(link);
         return link;
     }

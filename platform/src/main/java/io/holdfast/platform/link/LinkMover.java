@@ -41,14 +41,14 @@ final class LinkMover {
 
     /** Returns the connection's next handler on this loop, or null if it has left. */
     @Nullable
-    ConnectionHandler moveConnection(Connection connection, PeerHello hello) {
+    ConnectionHandler moveConnection(Connection connection, PeerHello hello, GenerationExchange generations) {
         linkedPeers.add(hello.nodeId());
         if (isSameLoop) {
-            return targetLinks.openLink(connection, hello, handler);
+            return targetLinks.openLink(connection, hello, generations, handler);
         }
         DetachedConnection detached = connection.detach();
-        target.execute(
-                () -> detached.attachTo(targetNetwork, attached -> targetLinks.openLink(attached, hello, handler)));
+        target.execute(() -> detached.attachTo(
+                targetNetwork, attached -> targetLinks.openLink(attached, hello, generations, handler)));
         return null;
     }
 

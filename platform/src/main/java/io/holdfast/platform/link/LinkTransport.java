@@ -3,6 +3,7 @@ package io.holdfast.platform.link;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Generations;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.RefusalLog;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Transport} over an {@link Environment}'s network. It keeps at most one link per matcher or gateway. */
+/** The {@link Transport} over an {@link Environment}'s network. It keeps at most one link per node. */
 public final class LinkTransport implements Transport {
 
     private static final long REDIAL_DELAY_NS = 15_000_000;
@@ -56,6 +57,7 @@ public final class LinkTransport implements Transport {
     private final Options options;
     private final Authenticator authenticator;
     private final PeerFilter filter;
+    private final GenerationFence fence;
     private final DuplicateDetector duplicates;
     private final RefusalLog refusalLog;
     private final ClusterCredentials credentials;
@@ -82,6 +84,9 @@ public final class LinkTransport implements Transport {
             Options options,
             PeerFilter filter) {
         this.filter = filter;
+        this.fence = filter.findFence()
+                .orElseGet(() ->
+                        new GenerationFence(environment, localId, Generations.INITIAL, /* isBound= */ true, () -> {}));
         this.environment = environment;
         this.credentials = credentials;
         this.network = createNetwork(environment, credentials);
@@ -130,11 +135,13 @@ public final class LinkTransport implements Transport {
     }
 
     /**
-     * Lets {@code peer} see this process even if it is the end that dials, and dials another process with this ID. Until
-     * their first link opens, this end completes a handshake every second and closes the connection.
+     * Lets {@code peer} see this process even if it is the end that dials, and dials another process with this ID. While
+     * they have no link, this end completes a handshake every second and closes the connection. So it learns if it was replaced.
      */
     public void announceTo(NodeId peer, InetSocketAddress address) {
-        announcers.add(new Announcer(peer, address));
+        if (findDialer(peer) == null) {
+            announcers.add(new Announcer(peer, address));
+        }
     }
 
     /** Changes the address of {@code peer}, if this end is the one that dials. */
@@ -206,7 +213,7 @@ public final class LinkTransport implements Transport {
 
     private void checkTimers(long nowNs) {
         closeRevokedLinks();
-        for (int i = announcers.size() - 1; i >= 0; i--) {
+        for (int i = 0; i < announcers.size(); i++) {
             announcers.get(i).checkTimers(nowNs);
         }
         for (int i = 0; i < dialers.size(); i++) {
@@ -228,22 +235,23 @@ public final class LinkTransport implements Transport {
             inboundHandshakes.removeFirst().abort("too many unauthenticated connections");
         }
         Acceptor acceptor = new Acceptor(connection.getRemoteHost(), handler);
-        Handshake handshake = new Handshake(authenticator, filter, duplicates, null, acceptor, getNanoTime());
+        Handshake handshake = new Handshake(authenticator, filter, fence, duplicates, null, acceptor, getNanoTime());
         handshake.setConnection(connection);
         inboundHandshakes.addLast(handshake);
         return handshake;
     }
 
-    private @Nullable ConnectionHandler openLink(Connection connection, PeerHello hello, LinkHandler handler) {
+    private @Nullable ConnectionHandler openLink(
+            Connection connection, PeerHello hello, GenerationExchange generations, LinkHandler handler) {
         if (!authenticator.getKeyring().acceptsCredential(hello.key().credential())) {
             // It was revoked during the handshake.
             connection.close();
             return null;
         }
         if (matcherLinkMover == null || hello.nodeId().kind() != NodeId.Kind.MATCHER) {
-            return links.openLink(connection, hello, handler);
+            return links.openLink(connection, hello, generations, handler);
         }
-        return matcherLinkMover.moveConnection(connection, hello);
+        return matcherLinkMover.moveConnection(connection, hello, generations);
     }
 
     private boolean hasLink(NodeId peer) {
@@ -272,13 +280,14 @@ public final class LinkTransport implements Transport {
         }
 
         @Override
-        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello peer) {
+        public @Nullable ConnectionHandler onAuthenticated(
+                Connection connection, PeerHello peer, GenerationExchange generations) {
             Dialer dialer = findDialer(peer.nodeId());
             if (dialer != null && dialer.isFallback) {
                 dialers.remove(dialer);
                 dialer.abortHandshake("the peer has dialed");
             }
-            return openLink(connection, peer, handler);
+            return openLink(connection, peer, generations, handler);
         }
 
         @Override
@@ -302,8 +311,8 @@ public final class LinkTransport implements Transport {
         }
 
         void checkTimers(long nowNs) {
-            if (hasLink(peer) || findDialer(peer) != null) {
-                announcers.remove(this);
+            if (hasLink(peer)) {
+                nextAttemptNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
                 if (handshake != null) {
                     handshake.abort("the peer has a link");
                 }
@@ -311,13 +320,14 @@ public final class LinkTransport implements Transport {
                 handshake.checkTimeout(nowNs);
             } else if (nowNs >= nextAttemptNs) {
                 nextAttemptNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
-                handshake = new Handshake(authenticator, filter, duplicates, peer, this, nowNs);
+                handshake = new Handshake(authenticator, filter, fence, duplicates, peer, this, nowNs);
                 handshake.setConnection(network.connect(address, handshake));
             }
         }
 
         @Override
-        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
+        public @Nullable ConnectionHandler onAuthenticated(
+                Connection connection, PeerHello authenticatedPeer, GenerationExchange generations) {
             handshake = null;
             connection.close();
             return null;
@@ -365,15 +375,16 @@ public final class LinkTransport implements Transport {
             if (handshake != null) {
                 handshake.checkTimeout(nowNs);
             } else if (nowNs >= nextDialNs && !hasLink(peer)) {
-                handshake = new Handshake(authenticator, filter, duplicates, peer, this, nowNs);
+                handshake = new Handshake(authenticator, filter, fence, duplicates, peer, this, nowNs);
                 handshake.setConnection(network.connect(address, handshake));
             }
         }
 
         @Override
-        public @Nullable ConnectionHandler onAuthenticated(Connection connection, PeerHello authenticatedPeer) {
+        public @Nullable ConnectionHandler onAuthenticated(
+                Connection connection, PeerHello authenticatedPeer, GenerationExchange generations) {
             finishAttempt(null, REDIAL_DELAY_NS);
-            return openLink(connection, authenticatedPeer, handler);
+            return openLink(connection, authenticatedPeer, generations, handler);
         }
 
         @Override

@@ -1,0 +1,123 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.consensus.Membership;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.Requests.NodeRequest;
+import io.holdfast.platform.Generations;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.GenerationFence;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Raises the {@link Generations} of the reachable nodes, so that data directories which an operator gives up never count again. */
+final class MatcherFencing {
+    private final OperatorClient client;
+    private final Membership membership;
+    private final List<NodeId> reachableNodes;
+
+    /** Throws if a reachable node of {@code status} runs a release without generations. */
+    MatcherFencing(OperatorClient client, Membership membership, ClusterStatus status) {
+        this.client = client;
+        this.membership = membership;
+        reachableNodes = status.listReachableNodes();
+        for (NodeId node : reachableNodes) {
+            if (status.getNode(node).maxVersion() < GenerationFence.FIRST_VERSION) {
+                throw new CommandException(
+                        CommandException.REFUSED,
+                        node + " supports only cluster version "
+                                + status.getNode(node).maxVersion()
+                                + ", which cannot fence a matcher; start it on this release first. Nothing was changed");
+            }
+        }
+    }
+
+    /** Returns the generation of {@code matcher} if it is reachable and is the latest replacement. */
+    OptionalLong findRunningGeneration(NodeId matcher) {
+        long generation =
+                reachableNodes.contains(matcher) ? queryGenerations(matcher).getGeneration(matcher.index()) : 0;
+        return generation > 0
+                        && generation == queryHighestValue(generations -> generations.getGeneration(matcher.index()))
+                ? OptionalLong.of(generation)
+                : OptionalLong.empty();
+    }
+
+    /** The time makes the generations of concurrent commands differ, and exceed those that only lost disks knew. */
+    long createGeneration() {
+        return Math.max(
+                queryHighestValue(Generations::findHighestValue) + 1,
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+
+    /** Returns once no quorum can include an earlier generation of the unreachable {@code matcher}, even beside a stale disk. */
+    void fenceMatcher(NodeId matcher, long generation, NodeId leader) {
+        if (!isFenceDurable(reachableNodes)) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "a bare majority can fence " + matcher
+                            + " only together with a gateway; start one. Nothing was changed");
+        }
+        NodeRequest request =
+                Requests.createRaiseGenerations(matcher.index(), Generations.ofMatcher(matcher.index(), generation));
+        // A gateway refuses matchers that know less than it does, so one of them is first.
+        client.sendCommand(leader, request, "fencing " + matcher);
+        // The matchers' confirmations are last: a disk that is restored after them meets a gateway that knows better.
+        Broadcast broadcast = Broadcast.sendToNodes(
+                client,
+                Stream.concat(streamNodes(NodeId.Kind.GATEWAY), streamNodes(NodeId.Kind.MATCHER))
+                        .toList(),
+                request);
+        if (!isFenceDurable(broadcast.confirmedNodes())) {
+            broadcast.checkFailures();
+        }
+        if (queryGenerations(broadcast.confirmedNodes().getLast()).getGeneration(matcher.index()) != generation) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "another command has replaced " + matcher + " at the same time; use its cluster.toml");
+        }
+    }
+
+    /** Fences the data directory of every unreachable matcher. A minority cannot serve, and so gives up no directory. */
+    void fenceAbsentMatchers() {
+        int reachableSet = Membership.toSet(reachableNodes);
+        if (!membership.isQuorum(reachableSet)) {
+            return;
+        }
+        long generation = createGeneration();
+        // Each survivor is marked before any hears of the recovery, which it would pass on to the others.
+        for (Generations step : List.of(
+                Generations.INITIAL.raiseSurvivedRecovery(generation), Generations.INITIAL.withRecovery(generation))) {
+            Broadcast.sendToNodes(
+                            client, streamNodes(NodeId.Kind.MATCHER).toList(), Requests.createRaiseGenerations(0, step))
+                    .checkFailures();
+        }
+    }
+
+    private boolean isFenceDurable(List<NodeId> holders) {
+        boolean hasGateway = holders.stream().anyMatch(node -> node.kind() == NodeId.Kind.GATEWAY);
+        return membership.isQuorumWithout(
+                Membership.toSet(holders), hasGateway ? 0 : membership.getToleratedOldDiskCount());
+    }
+
+    private long queryHighestValue(ToLongFunction<Generations> selectValue) {
+        return streamNodes(NodeId.Kind.MATCHER)
+                .map(this::queryGenerations)
+                .mapToLong(selectValue)
+                .max()
+                .orElse(0);
+    }
+
+    private Generations queryGenerations(NodeId node) {
+        return Generations.decodeBytes(client.readBytes(node, Requests.createQueryGenerations()), 0);
+    }
+
+    private Stream<NodeId> streamNodes(NodeId.Kind kind) {
+        return reachableNodes.stream().filter(node -> node.kind() == kind);
+    }
+}

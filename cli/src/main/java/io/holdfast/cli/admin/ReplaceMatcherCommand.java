@@ -1,0 +1,112 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.consensus.Membership;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.NodeNames;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.platform.NodeId;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast replace-matcher}. cluster.toml is written last, so an interrupted command can be repeated. */
+@Command(
+        name = "replace-matcher",
+        description = "Fence a matcher's process and disk for good, and give its ID to a new host.")
+public final class ReplaceMatcherCommand extends AdminCommand {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
+    @Parameters(paramLabel = "MATCHER", description = "For example matcher-2. It must be stopped or unreachable.")
+    private String matcherName = "";
+
+    @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host, or the same one.")
+    private String host = "";
+
+    @Override
+    boolean needsConfigLock() {
+        return true;
+    }
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        NodeId matcher = NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, matcherName);
+        requireResolvableHost();
+        Membership membership = new Membership(file.config().matchers().size());
+        ClusterStatus status = client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT);
+        MatcherFencing fencing = new MatcherFencing(client, membership, status);
+        MatcherConfig current = file.config().matchers().get(matcher.index());
+        // A repeated command finds the replacement, and only tells its address to the nodes that missed it.
+        OptionalLong runningGeneration =
+                current.host().equals(host) ? fencing.findRunningGeneration(matcher) : OptionalLong.empty();
+        if (runningGeneration.isEmpty() && status.getNode(matcher).state() != null) {
+            throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
+        }
+        List<NodeId> otherNodes = status.listReachableNodes().stream()
+                .filter(node -> !node.equals(matcher))
+                .toList();
+        long generation = runningGeneration.orElseGet(fencing::createGeneration);
+        Broadcast broadcast = file.replaceMatcher(matcher.index(), host, generation, () -> {
+            if (runningGeneration.isEmpty()) {
+                fencing.fenceMatcher(matcher, generation, findLeaderWithout(client, membership, matcher));
+            }
+            Broadcast result = Broadcast.sendToNodes(
+                    client, otherNodes, Requests.createSetMatcherAddress(matcher.index(), host, current.port()));
+            result.checkFailures();
+            return result;
+        });
+        List<String> absentNames = status.nodes().stream()
+                .filter(node -> node.state() == null && !node.node().equals(matcher))
+                .map(node -> node.node().toString())
+                .toList();
+        output.printResult(
+                "Fenced the old " + matcher + ", rewrote " + file.path() + " and told " + broadcast.describeNodes()
+                        + ". Copy the file to every host"
+                        + (runningGeneration.isPresent()
+                                ? ". The replacement is already running."
+                                : ", then start " + matcher + " on " + host
+                                        + " with that file and an empty data directory.")
+                        + (absentNames.isEmpty()
+                                ? ""
+                                : " Start these unreachable nodes with the new file, or repeat this command while the replacement runs, once they answer: "
+                                        + String.join(", ", absentNames)),
+                broadcast
+                        .toRow()
+                        .addValue("host", host)
+                        .addValue("generation", generation)
+                        .addValue("unreachable", absentNames));
+    }
+
+    /** A matcher that only this command cannot reach may be one that the leader needs for its majority. */
+    private static NodeId findLeaderWithout(OperatorClient client, Membership membership, NodeId matcher) {
+        Predicate<NodeStatus> hasMajority =
+                leader -> membership.isQuorum(leader.healthyMatcherSet() & ~Membership.toSet(matcher.index()));
+        NodeStatus leader = Polling.pollUntil(client::queryLeader, hasMajority, CATCH_UP_TIMEOUT);
+        if (!hasMajority.test(leader)) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    leader.node() + " has no healthy majority without " + matcher
+                            + "; see 'holdfast status'. Nothing was changed");
+        }
+        return leader.node();
+    }
+
+    private void requireResolvableHost() {
+        try {
+            var _ = InetAddress.getByName(NodeAdminCommands.checkHost("--host", host));
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("--host cannot be resolved: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.holdfast.systemtests.operations;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
+import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.control.CommandException;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A matcher that an operator has given up never counts again, whichever cluster.toml it has. */
+class FencingTest {
+    private static final NodeId MATCHER = NodeId.ofMatcher(0);
+
+    @AutoClose
+    private final TestCluster cluster = TestCluster.startCluster(3, 1, "");
+
+    private final LocalCluster nodes = cluster.getNodes();
+
+    @Test
+    void stopsReplacedProcessAndDiskButNotReplacement() throws IOException {
+        Path configPath = nodes.getClusterFile().path();
+        String oldConfig = Files.readString(configPath);
+        nodes.pauseNode(MATCHER);
+        replaceMatcher();
+        String newConfig = Files.readString(configPath);
+
+        nodes.resumeNode(MATCHER);
+        assertStops("`holdfast replace-matcher` has fenced this matcher-0");
+        nodes.startNode(MATCHER);
+        assertStops("`holdfast replace-matcher` has fenced this matcher-0");
+        Files.writeString(configPath, oldConfig);
+        nodes.startNode(MATCHER);
+        assertStops("`holdfast replace-matcher` has fenced this matcher-0");
+        nodes.wipeNode(MATCHER);
+        nodes.startNode(MATCHER);
+        assertStops("with the cluster.toml that the command wrote");
+
+        Files.writeString(configPath, newConfig);
+        assertRecovers();
+        assertThat(replaceMatcher()).contains("The replacement is already running");
+        assertThat(configPath).hasContent(newConfig);
+        runInProcess(cluster, "transfer-leader", "matcher-0").assertExitCode(0);
+    }
+
+    @Test
+    void stopsMatcherThatMissedForcedRecovery() throws IOException {
+        nodes.pauseNode(MATCHER);
+        nodes.wipeNode(NodeId.ofGateway(0));
+        nodes.killNode(NodeId.ofMatcher(1));
+        nodes.wipeNode(NodeId.ofMatcher(2));
+        nodes.startNodes(List.of(NodeId.ofMatcher(1), NodeId.ofMatcher(2)));
+        waitUntil(
+                "two reachable matchers",
+                () -> nodes.getStatus().listReachableNodes().size() == 2);
+        runInProcess(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+        assertThat(runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1")
+                        .assertExitCode(CommandException.UNAVAILABLE))
+                .contains("only together with a gateway");
+
+        nodes.resumeNode(MATCHER);
+        assertStops("`holdfast force-recovery` has fenced matcher-0");
+        nodes.startNode(MATCHER);
+        assertStops("`holdfast force-recovery` has fenced matcher-0");
+
+        nodes.wipeNode(MATCHER);
+        assertRecovers();
+        nodes.killNode(MATCHER);
+        assertRecovers();
+    }
+
+    private String replaceMatcher() {
+        return runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1")
+                .assertExitCode(0);
+    }
+
+    private void assertStops(String expectedMessage) throws IOException {
+        waitUntil("the exit of " + MATCHER, () -> nodes.findProcess(MATCHER).isEmpty());
+        assertThat(nodes.getLogFile(MATCHER)).content().contains(expectedMessage);
+        Files.writeString(nodes.getLogFile(MATCHER), "");
+    }
+
+    private void assertRecovers() {
+        nodes.startNode(MATCHER);
+        waitUntil(
+                "the recovery of " + MATCHER,
+                () -> nodes.getStatus().getNode(MATCHER).isServing());
+    }
+}
