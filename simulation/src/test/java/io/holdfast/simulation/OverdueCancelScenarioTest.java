@@ -247,8 +247,11 @@ class OverdueCancelScenarioTest {
         assertNoSellTrades();
     }
 
-    @Test
-    void appliesTheCopiesOfARestartedHolderFirst() {
+    /** With some of the seeds, the leader changes before the first copy is forwarded. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void appliesTheCopiesOfARestartedHolderFirst(long venueSeed) {
+        seed = venueSeed;
         startOutage(SessionVenue.Policy.NONE, /* areMatchersPaused= */ false);
         SimulatedNode holder = venue.cluster.matchers.getFirst().node;
         holder.start();

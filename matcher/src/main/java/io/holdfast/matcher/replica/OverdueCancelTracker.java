@@ -42,6 +42,9 @@ final class OverdueCancelTracker {
     private boolean isWaiting;
     private long pollNs;
     private long startNs;
+    /** The holders of a silent gateway's copies wait again after each leader change before they forward any. */
+    private long lastLeaderlessNs = Long.MIN_VALUE;
+
     private long firstEntryIndex;
     private long gatewayAwaitedNs;
     private long overdueCopyNs = Long.MIN_VALUE;
@@ -77,6 +80,7 @@ final class OverdueCancelTracker {
     /** Once this has returned false under a leader, it does so until the next {@link #startWaiting}. */
     boolean pollOverdueCancels(boolean hasLeader, boolean isCommittingCopies, long nowNs) {
         pollNs = nowNs;
+        lastLeaderlessNs = hasLeader ? lastLeaderlessNs : nowNs;
         if (!isWaiting) {
             return false;
         }
@@ -110,7 +114,7 @@ final class OverdueCancelTracker {
         if (mayBeSending && pollProgress(clientId, nowNs)) {
             backlogTimesNs.put(clientId, nowNs);
         }
-        return nowNs - Math.max(startNs, backlogTimesNs.get(clientId)) < SILENCE_TIMEOUT_NS;
+        return nowNs - Math.max(Math.max(startNs, lastLeaderlessNs), backlogTimesNs.get(clientId)) < SILENCE_TIMEOUT_NS;
     }
 
     private boolean pollProgress(int clientId, long nowNs) {
