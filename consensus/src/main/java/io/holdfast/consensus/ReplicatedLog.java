@@ -81,7 +81,7 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     }
 
     /** Returns how often this replica has handed over, or voted to replace a running leader, for {@code reason}. */
-    default long getHandoverCount(HandoverReason reason) {
+    default long getTransferCount(TransferReason reason) {
         return 0;
     }
 

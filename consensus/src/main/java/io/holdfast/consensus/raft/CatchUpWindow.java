@@ -9,7 +9,7 @@ final class CatchUpWindow {
     private static final int MIN_WINDOW_BYTES = 8 * 1024;
     private static final int MAX_WINDOW_BYTES = 256 * 1024;
 
-    /** Half of the lowest handover margin. */
+    /** Half of the lowest hysteresis of a leadership transfer. */
     private static final long MAX_QUEUEING_DELAY_NS = 5_000_000;
 
     private int windowBytes = MIN_WINDOW_BYTES;

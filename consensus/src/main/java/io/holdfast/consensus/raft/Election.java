@@ -1,9 +1,10 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.TransferReason;
+import io.holdfast.consensus.leadership.LeadershipPolicy;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.storage.HardState;
 import io.holdfast.consensus.storage.LogStore;
@@ -26,11 +27,11 @@ final class Election {
     private final FailureDetector detector;
     private final RecoveryGate gate;
     private final Leader leader;
-    private final HandoverPolicy policy;
+    private final LeadershipPolicy policy;
     private final RandomGenerator random;
     private final LogPosition candidatePosition = new LogPosition();
 
-    private boolean isLeaderTooCostly;
+    private boolean isLeaderTooSlow;
     private boolean isFitToLead;
     private long suspectedTerm;
     private long campaignTerm;
@@ -52,7 +53,7 @@ final class Election {
             Replica replica,
             RecoveryGate gate,
             Leader leader,
-            HandoverPolicy policy,
+            LeadershipPolicy policy,
             RandomGenerator random,
             long nowNs) {
         this.replica = replica;
@@ -69,7 +70,7 @@ final class Election {
     /** A follower of a leader that is too costly offers its vote, but follows until a majority does. */
     boolean offersVote() {
         Replica.State state = replica.getState();
-        return (state == Replica.State.SUSPECTING || (state == Replica.State.FOLLOWING && isLeaderTooCostly))
+        return (state == Replica.State.SUSPECTING || (state == Replica.State.FOLLOWING && isLeaderTooSlow))
                 && log.isVoteDurable()
                 && canVote(replica.getTerm() + 1);
     }
@@ -227,18 +228,18 @@ final class Election {
             detector.suspectLeader(replica.getLeaderIndex());
             startSuspicion("the leader is silent", nowNs);
         } else {
-            watchLeaderCost(replica.getPeer(replica.getLeaderIndex()), nowNs);
+            watchLeaderLatency(replica.getPeer(replica.getLeaderIndex()), nowNs);
         }
     }
 
     /** Covers a leader that cannot hand over, because it receives nothing or its messages are late. */
-    private void watchLeaderCost(Peer leaderPeer, long nowNs) {
+    private void watchLeaderLatency(Peer leaderPeer, long nowNs) {
         // A restarted replica that lacks entries is no alternative, however cheap it looks.
-        isLeaderTooCostly = policy.isLeaderTooCostly(leaderPeer, nowNs)
+        isLeaderTooSlow = policy.isLeaderTooSlow(leaderPeer, nowNs)
                 && replica.getLastPosition().covers(gate.getRequiredPosition());
         if (isMajorityOffering(nowNs)) {
-            HandoverReason reason = policy.recordReplacement(leaderPeer, nowNs);
-            policy.countHandover(reason);
+            TransferReason reason = policy.recordReplacement(leaderPeer, nowNs);
+            replica.recordTransfer(reason);
             LOG.info("A majority replaces matcher-{}: {}", leaderPeer.index, reason.getDescription());
             startSuspicion("the leader is too costly", nowNs);
         }
@@ -246,7 +247,7 @@ final class Election {
 
     private void startSuspicion(String reason, long nowNs) {
         suspectedTerm = replica.getState() == Replica.State.FOLLOWING ? replica.getTerm() : 0;
-        isLeaderTooCostly = false;
+        isLeaderTooSlow = false;
         detectionNs = detector.getSilenceNs(nowNs);
         suspicionStartNs = nowNs;
         cause = reason;
@@ -254,7 +255,7 @@ final class Election {
     }
 
     private boolean isOffering(Peer peer, long nowNs) {
-        return peer.isHeard(nowNs) && peer.offersVote && peer.term == replica.getTerm();
+        return peer.isReachable(nowNs) && peer.offersVote && peer.term == replica.getTerm();
     }
 
     private int getOfferingSet(long nowNs) {
@@ -293,17 +294,17 @@ final class Election {
             // A distant member hears of a near one's campaign only a round trip after its own offer.
             long distanceNs = isFitToLead
                     ? 0
-                    : Math.min(replica.cost.majorityDelayNs, config.timing().getStallTimeoutNs() / 4);
+                    : Math.min(replica.latency.majorityDelayNs, config.timing().getStallTimeoutNs() / 4);
             long delayNs = detector.getTimeoutNs() + Math.max(voteDelayNs, distanceNs);
             fallbackDelayNs = delayNs + random.nextLong(2 * delayNs);
         }
         boolean isBest = isFitToLead;
         boolean isReportMissing = false;
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)) {
+            if (peer.isReachable(nowNs)) {
                 isBest &= !(isOffering(peer, nowNs) && outranksThisReplica(peer));
                 isReportMissing |=
-                        !peer.offersVote && !peer.isGated && !peer.isDiskStalled && peer.leaderIndex != peer.index;
+                        !peer.offersVote && !peer.isRecovering && !peer.isDiskStalled && peer.leaderIndex != peer.index;
             }
         }
         long rankDelayNs = isReportMissing && replica.successorIndex != config.selfIndex()
@@ -317,7 +318,7 @@ final class Election {
     /** The rank is by log, then by having recovered, then by being the designated successor, then by index. */
     private boolean outranksThisReplica(Peer peer) {
         LogPosition last = replica.getLastPosition();
-        boolean winsTie = peer.isGated == gate.isClosed()
+        boolean winsTie = peer.isRecovering == gate.isClosed()
                 ? getTieRank(peer.index) < getTieRank(config.selfIndex())
                 : gate.isClosed();
         return peer.isFitToLead

@@ -133,7 +133,7 @@ final class Follower {
     /** Returns the follower whose snapshot leaves the shortest replay, or NO_NODE. */
     private int findLatestSnapshotHolder(long nowNs) {
         return Arrays.stream(replica.peers)
-                .filter(peer -> peer.isHeard(nowNs)
+                .filter(peer -> peer.isReachable(nowNs)
                         && !peer.isDiskStalled
                         && peer.index != matchLeader
                         && peer.snapshotIndex > 0)

@@ -56,7 +56,7 @@ final class FollowerLagMonitor {
     int getHealthySet(long nowNs) {
         int healthySet = getWritingSet(nowNs);
         for (Peer peer : replica.peers) {
-            if (peer.isGated
+            if (peer.isRecovering
                     || peer.last.getIndex() < replica.log.getBaseIndex()
                     || Math.min(peer.durable.getIndex(), peer.appliedIndex) < minHealthyIndex) {
                 healthySet &= ~Membership.toSet(peer.index);

@@ -1,8 +1,9 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.TransferReason;
+import io.holdfast.consensus.leadership.LeadershipOutput;
 import io.holdfast.consensus.sbe.AppendAcceptedDecoder;
 import io.holdfast.consensus.sbe.AppendRejectedDecoder;
 import io.holdfast.consensus.snapshot.Applier;
@@ -18,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Appends, replicates and commits entries, hands leadership over, and steps down without a majority. */
-final class Leader {
+/** Appends, replicates and commits entries, transfers the leadership on request, and steps down without a majority. */
+final class Leader implements LeadershipOutput {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
     private static final long STEP_DOWN_DELAY_NS = 200_000_000;
-    static final long REVIEW_INTERVAL_NS = 50_000_000;
+    private static final long REVIEW_INTERVAL_NS = 50_000_000;
 
     private final Replica replica;
     private final RaftConfig config;
@@ -36,24 +37,21 @@ final class Leader {
     private final long[] negatedRoundTripsNs;
     private final FollowerLagMonitor lagMonitor;
 
-    private final HandoverPolicy handoverPolicy;
-    private final SuccessorSelector selector;
     private final DurationSampler replicationSampler;
 
     private long termStartIndex;
+    private long termStartNs;
     private long majorityContactNs;
     private long reviewedNs;
     private long reviewedIndex;
-    private @Nullable ReplicationStream successor;
-    private long handoverDeadlineNs;
+    private @Nullable ReplicationStream transferTarget;
+    private long transferDeadlineNs;
     private boolean isHandoverSent;
     private boolean hasRecordedLoss;
-    private boolean isSnapshotImminent;
 
     Leader(
             Replica replica,
             Applier applier,
-            HandoverPolicy handoverPolicy,
             Clock clock,
             LogClock logClock,
             int maxMessageBytes,
@@ -71,8 +69,6 @@ final class Leader {
         durableIndexes = new long[replica.membership.memberCount()];
         negatedRoundTripsNs = new long[durableIndexes.length];
         lagMonitor = new FollowerLagMonitor(replica, streams);
-        this.handoverPolicy = handoverPolicy;
-        selector = new SuccessorSelector(replica, handoverPolicy, streams);
     }
 
     /** Tells whether this replica leads and has applied an entry of its own term. */
@@ -80,13 +76,25 @@ final class Leader {
         return replica.isLeading() && applier.getAppliedIndex() >= termStartIndex;
     }
 
-    boolean isHandingOver() {
-        return replica.isLeading() && successor != null;
+    boolean isTransferring() {
+        return replica.isLeading() && transferTarget != null;
     }
 
-    /** While it is set, the successor is a member that will not have to hand over again soon. */
-    void setSnapshotImminent(boolean isImminent) {
-        isSnapshotImminent = isImminent;
+    /** Returns the target of the transfer in progress, or NO_NODE. */
+    int getTransferTarget() {
+        return transferTarget == null ? ReplicatedLog.NO_NODE : transferTarget.peer.index;
+    }
+
+    long getTermStartNs() {
+        return termStartNs;
+    }
+
+    long getCatchUpWaitNs() {
+        return lagMonitor.getCatchUpWaitNs();
+    }
+
+    long getMatchIndex(int member) {
+        return getStream(member).getMatchIndex();
     }
 
     /** Appends the term's first entry and starts to lead, unless the log has no room yet. */
@@ -96,12 +104,13 @@ final class Leader {
             return false;
         }
         termStartIndex = log.getLastIndex();
+        termStartNs = nowNs;
         hasRecordedLoss = recordsLoss;
         majorityContactNs = replica.detector.getRunningTimeNs(nowNs);
         reviewedNs = nowNs;
         reviewedIndex = termStartIndex;
         replica.successorIndex = ReplicatedLog.NO_NODE;
-        successor = null;
+        transferTarget = null;
         replicationSampler.discardSample();
         lagMonitor.startTerm(termStartIndex, nowNs);
 
@@ -120,7 +129,7 @@ final class Leader {
 
     boolean propose(DirectBuffer buffer, int offset, int length) {
         long nowNs = clock.getNanoTime();
-        if (successor != null
+        if (transferTarget != null
                 || !logClock.updateAgreement(nowNs)
                 || !log.isNearEnd(applier.getAppliedIndex())
                 || !appendEntry(buffer, offset, length, nowNs)) {
@@ -165,23 +174,11 @@ final class Leader {
         }
     }
 
-    /** Stops accepting entries and hands over to {@code targetIndex}, or to the best follower for NO_NODE. */
-    boolean requestHandover(int targetIndex, HandoverReason reason, long nowNs) {
-        if (successor != null) {
-            return targetIndex == ReplicatedLog.NO_NODE || targetIndex == successor.peer.index;
-        }
-        ReplicationStream target = selector.findSuccessor(targetIndex, nowNs);
-        if (target != null) {
-            startHandover(target, reason, nowNs);
-        }
-        return target != null;
-    }
-
     /** Returns the first entry that a reachable member still needs. A follower keeps it too, because it may lead next. */
     long getNeededIndex(long nowNs) {
         long neededIndex = Long.MAX_VALUE;
         for (ReplicationStream stream : streams) {
-            if (stream.peer.isHeard(nowNs)) {
+            if (stream.peer.isReachable(nowNs)) {
                 neededIndex = Math.min(
                         neededIndex, replica.isLeading() ? stream.getNextIndex() : stream.peer.last.getIndex() + 1);
             }
@@ -225,43 +222,44 @@ final class Leader {
 
     int doWork(long nowNs) {
         lagMonitor.updateLag(nowNs);
-        handoverPolicy.onCommitWaitingForCatchUp(lagMonitor.getCatchUpWaitNs(), nowNs);
         int workCount = replicateEntries(nowNs);
         if (nowNs - reviewedNs >= REVIEW_INTERVAL_NS) {
-            reviewLoadAndSuccessor(nowNs);
+            reviewLoad(nowNs);
         }
-        // Also before the term's first entry is applied: after a restart, a follower may have less log to replay.
-        ReplicationStream cheaper = successor == null ? selector.findCheaperFollower(nowNs) : null;
-        if (cheaper != null) {
-            startHandover(cheaper, handoverPolicy.recordReplacement(cheaper.peer, nowNs), nowNs);
-        }
-        if (successor != null) {
-            continueHandover(successor, nowNs);
-        }
-        checkStepDown(nowNs);
         return workCount;
     }
 
-    private void reviewLoadAndSuccessor(long nowNs) {
+    /** {@code isReplacementOverdue} tells that another member has long been faster, and has not taken over. */
+    void checkTransferAndStepDown(boolean isReplacementOverdue, long nowNs) {
+        if (transferTarget != null) {
+            continueTransfer(transferTarget, nowNs);
+        }
+        checkStepDown(isReplacementOverdue, nowNs);
+    }
+
+    private void reviewLoad(long nowNs) {
         long idleIntervalNs = config.timing().getHeartbeatIntervalNs(LeaderLoad.IDLE);
         long entryCount = log.getLastIndex() - reviewedIndex;
         replica.detector.setLeaderLoad(
                 LeaderLoad.classifyRate((double) (entryCount * idleIntervalNs) / (double) (nowNs - reviewedNs)));
         reviewedNs = nowNs;
         reviewedIndex = log.getLastIndex();
-        ReplicationStream best = isSnapshotImminent
-                ? selector.findLatestSnapshotWriter(nowNs)
-                : selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);
-        replica.successorIndex = best == null ? ReplicatedLog.NO_NODE : best.peer.index;
     }
 
-    private void startHandover(ReplicationStream target, HandoverReason reason, long nowNs) {
-        successor = target;
+    @Override
+    public void setSuccessor(int member) {
+        replica.successorIndex = member;
+    }
+
+    @Override
+    public void startTransfer(int member, TransferReason reason, long nowNs) {
+        ReplicationStream target = getStream(member);
+        transferTarget = target;
         isHandoverSent = false;
         long timeoutNs = 4 * config.timing().getBaseTimeoutNs() + 2 * target.peer.roundTrip.getDelayNs(nowNs);
-        handoverDeadlineNs = nowNs + Math.min(timeoutNs, config.timing().getStallTimeoutNs());
-        continueHandover(target, nowNs);
-        handoverPolicy.countHandover(reason);
+        transferDeadlineNs = nowNs + Math.min(timeoutNs, config.timing().getStallTimeoutNs());
+        continueTransfer(target, nowNs);
+        replica.recordTransfer(reason);
         LOG.info(
                 "matcher-{} hands over to matcher-{}: {}",
                 config.selfIndex(),
@@ -307,17 +305,17 @@ final class Leader {
     }
 
     /** The link keeps the order, so the Handover may follow the last entry without waiting for its acknowledgement. */
-    private void continueHandover(ReplicationStream target, long nowNs) {
-        if (nowNs - handoverDeadlineNs >= 0) {
+    private void continueTransfer(ReplicationStream target, long nowNs) {
+        if (nowNs - transferDeadlineNs >= 0) {
             LOG.warn("matcher-{} did not take over", target.peer.index);
-            successor = null;
+            transferTarget = null;
 
         } else if (!isHandoverSent && target.hasSentAll()) {
             isHandoverSent = replica.outbox.sendHandover(target.peer.index, replica.getTerm(), log.getLastIndex());
         }
     }
 
-    private void checkStepDown(long nowNs) {
+    private void checkStepDown(boolean isReplacementOverdue, long nowNs) {
         long runningTimeNs = replica.detector.getRunningTimeNs(nowNs);
         if (replica.membership.isQuorum(replica.getFollowingSet(nowNs))) {
             majorityContactNs = runningTimeNs;
@@ -327,7 +325,7 @@ final class Leader {
         // A status stays valid for the contact timeout. The extra wait lets a new or a stalled leader hear again.
         if (runningTimeNs - majorityContactNs > Math.clamp(STEP_DOWN_DELAY_NS, timeoutNs, 4 * timeoutNs)) {
             replica.suspectLeader("no majority follows it");
-        } else if (replica.diskMonitor.isStalled() && handoverPolicy.isReplacementOverdue(nowNs)) {
+        } else if (replica.diskMonitor.isStalled() && isReplacementOverdue) {
             // The followers that wait for its reads lag, and so do not find themselves cheaper.
             replica.suspectLeader("its disk has stalled, and no follower can take over");
         }

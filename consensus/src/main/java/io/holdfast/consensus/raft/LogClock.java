@@ -106,7 +106,7 @@ final class LogClock {
         memberOffsetsNs[replica.config.selfIndex()] = getOwnOffsetNs();
         for (Peer peer : replica.peers) {
             // A silent member continues the previous agreement. Otherwise one slow clock would stop a bare majority.
-            memberOffsetsNs[peer.index] = peer.isHeard(nowNs) ? estimateOffsetNs(peer) : previousOffsetNs;
+            memberOffsetsNs[peer.index] = peer.isReachable(nowNs) ? estimateOffsetNs(peer) : previousOffsetNs;
         }
         return replica.membership.getQuorumValue(memberOffsetsNs);
     }
@@ -124,7 +124,7 @@ final class LogClock {
             synchronizedOffsetsNs[synchronizedCount++] = ownOffsetNs;
         }
         for (Peer peer : replica.peers) {
-            if (!peer.isHeard(nowNs) || peer.agreedOffsetNs == Long.MIN_VALUE) {
+            if (!peer.isReachable(nowNs) || peer.agreedOffsetNs == Long.MIN_VALUE) {
                 continue;
             }
             if (isSynchronized(peer.clockOffsetNs, peer.agreedOffsetNs)) {
@@ -150,7 +150,7 @@ final class LogClock {
     private long findNearestRestartedOffsetNs(long continuedNs, long nowNs) {
         long nearestNs = getOwnOffsetNs();
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)
+            if (peer.isReachable(nowNs)
                     && peer.agreedOffsetNs == Long.MIN_VALUE
                     && Math.abs(peer.clockOffsetNs - continuedNs) < Math.abs(nearestNs - continuedNs)) {
                 nearestNs = peer.clockOffsetNs;

@@ -31,7 +31,7 @@ final class MessageDispatcher {
 
     private final Replica replica;
     private final LogClock logClock;
-    private final CostMonitor costMonitor;
+    private final LatencyMonitor latencyMonitor;
     private final Election election;
     private final Leader leader;
     private final Follower follower;
@@ -59,7 +59,7 @@ final class MessageDispatcher {
     MessageDispatcher(
             Replica replica,
             LogClock logClock,
-            CostMonitor costMonitor,
+            LatencyMonitor latencyMonitor,
             Election election,
             Leader leader,
             Follower follower,
@@ -68,7 +68,7 @@ final class MessageDispatcher {
             StorageRepair repair) {
         this.replica = replica;
         this.logClock = logClock;
-        this.costMonitor = costMonitor;
+        this.latencyMonitor = latencyMonitor;
         this.election = election;
         this.leader = leader;
         this.follower = follower;
@@ -94,7 +94,7 @@ final class MessageDispatcher {
                         && follower.onAppend(member, append, message, append.limit(), length, nowNs);
             }
             case ProbeDecoder.TEMPLATE_ID ->
-                costMonitor.onProbe(replica.getPeer(member), probe.wrapAndApplyHeader(message, 0, header), nowNs);
+                latencyMonitor.onProbe(replica.getPeer(member), probe.wrapAndApplyHeader(message, 0, header), nowNs);
             case AppendAcceptedDecoder.TEMPLATE_ID ->
                 leader.onAccepted(member, accepted.wrapAndApplyHeader(message, 0, header), nowNs);
             case AppendRejectedDecoder.TEMPLATE_ID ->

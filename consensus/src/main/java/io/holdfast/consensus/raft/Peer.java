@@ -2,16 +2,18 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.leadership.LatencyEstimate;
+import io.holdfast.consensus.leadership.MemberView;
 import io.holdfast.consensus.sbe.ProbeDecoder;
 import io.holdfast.consensus.sbe.StatusDecoder;
 import io.holdfast.platform.DelayEstimator;
 
 /** The latest Status and Probe that another member has sent on its current link. */
-final class Peer {
+final class Peer implements MemberView {
     private static final long MAX_PROBE_REPLY_AGE_NS = 1_000_000_000L;
 
     /** Long enough for a member that stalls now and then, as on a lossy link, to rank behind the others. */
-    private static final double MEAN_COST_PERIOD_NS = 3e9;
+    private static final double MEAN_LATENCY_PERIOD_NS = 3e9;
 
     /** Keeps the sums of a faulty member's delays from overflowing. */
     private static final long MAX_DELAY_NS = Long.MAX_VALUE / 16;
@@ -32,7 +34,7 @@ final class Peer {
     int leaderIndex = ReplicatedLog.NO_NODE;
     boolean hearsThisReplica;
     boolean isFenceTerm;
-    boolean isGated;
+    boolean isRecovering;
     boolean isReplacement;
     boolean isDiskConfirmed;
     boolean hasUnrecordedLoss;
@@ -60,14 +62,14 @@ final class Peer {
     long agreedOffsetNs;
 
     final DelayEstimator roundTrip = new DelayEstimator();
-    final Cost cost = new Cost();
+    final MeasuredLatency latency = new MeasuredLatency();
 
     /** False until its first Probe, and for a release that has none. */
     boolean answersProbes;
 
     int reachedMemberCount;
     long jitterNs;
-    double meanCostNs;
+    double meanLatencyNs;
 
     private final long contactTimeoutNs;
     private long meanUpdatedNs;
@@ -100,7 +102,7 @@ final class Peer {
         leaderIndex = status.leaderIndex();
         heardSet = status.heardMembers();
         hearsThisReplica = (heardSet & Membership.toSet(selfIndex)) != 0;
-        isGated = status.flags().isGated();
+        isRecovering = status.flags().isGated();
         isReplacement = status.flags().isReplacement();
         isDiskConfirmed = status.flags().isDiskConfirmed();
         hasUnrecordedLoss = status.hasUnrecordedLoss() == 1;
@@ -121,23 +123,25 @@ final class Peer {
 
     void onProbe(ProbeDecoder probe) {
         answersProbes = true;
-        cost.gatewayDelayNs = Math.clamp(probe.gatewayDelayNs(), 0, MAX_DELAY_NS);
-        cost.majorityDelayNs = Math.clamp(probe.majorityDelayNs(), 0, MAX_DELAY_NS);
-        cost.diskDelayNs = Math.clamp(probe.diskDelayNs(), 0, MAX_DELAY_NS);
-        cost.applyDelayNs = Math.clamp(probe.applyDelayNs(), 0, MAX_DELAY_NS);
+        latency.gatewayDelayNs = Math.clamp(probe.gatewayDelayNs(), 0, MAX_DELAY_NS);
+        latency.majorityDelayNs = Math.clamp(probe.majorityDelayNs(), 0, MAX_DELAY_NS);
+        latency.diskDelayNs = Math.clamp(probe.diskDelayNs(), 0, MAX_DELAY_NS);
+        latency.applyDelayNs = Math.clamp(probe.applyDelayNs(), 0, MAX_DELAY_NS);
         reachedMemberCount = probe.reachedMemberCount();
         jitterNs = probe.jitterNs();
     }
 
-    void updateMeanCost(long costNs, long nowNs) {
-        double weight = Math.min(1, (double) (nowNs - meanUpdatedNs) / MEAN_COST_PERIOD_NS);
-        meanCostNs += weight * ((double) Math.min(costNs, contactTimeoutNs) - meanCostNs);
+    void updateMeanLatency(long latencyNs, long nowNs) {
+        double weight = Math.min(1, (double) (nowNs - meanUpdatedNs) / MEAN_LATENCY_PERIOD_NS);
+        meanLatencyNs += weight * ((double) Math.min(latencyNs, contactTimeoutNs) - meanLatencyNs);
         meanUpdatedNs = nowNs;
     }
 
     /** Returns the round trip of the last answered Probe, or the maximum if the member is unreachable. */
     long getLastRoundTripNs(long nowNs) {
-        return isHeard(nowNs) && probeReplyNs != Long.MIN_VALUE ? probeReplyNs - answeredProbeSentNs : Long.MAX_VALUE;
+        return isReachable(nowNs) && probeReplyNs != Long.MIN_VALUE
+                ? probeReplyNs - answeredProbeSentNs
+                : Long.MAX_VALUE;
     }
 
     long getSilenceNs(long nowNs) {
@@ -147,17 +151,98 @@ final class Peer {
     void clearStatus() {
         answersProbes = false;
         roundTrip.reset();
-        cost.clear();
+        latency.clear();
         hasStatus = false;
         linkEpoch = 0;
     }
 
-    /** Tells whether the status is recent. The other fields mean nothing otherwise. */
-    boolean isHeard(long nowNs) {
-        return isHeardWithin(contactTimeoutNs, nowNs);
+    @Override
+    public boolean isReachable(long nowNs) {
+        return isReachableWithin(contactTimeoutNs, nowNs);
     }
 
-    boolean isHeardWithin(long timeoutNs, long nowNs) {
+    @Override
+    public boolean isReachableWithin(long timeoutNs, long nowNs) {
         return hasStatus && nowNs - receivedNs < timeoutNs;
+    }
+
+    @Override
+    public int getIndex() {
+        return index;
+    }
+
+    @Override
+    public boolean reachesThisReplica() {
+        return hearsThisReplica;
+    }
+
+    @Override
+    public int getReachableSet() {
+        return heardSet;
+    }
+
+    @Override
+    public int getReachedMemberCount() {
+        return reachedMemberCount;
+    }
+
+    @Override
+    public int getClientCount() {
+        return clientCount;
+    }
+
+    @Override
+    public int getLeaderIndex() {
+        return leaderIndex;
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return isRecovering;
+    }
+
+    @Override
+    public boolean isDiskStalled() {
+        return isDiskStalled;
+    }
+
+    @Override
+    public boolean isFitToLead() {
+        return isFitToLead;
+    }
+
+    @Override
+    public long getSnapshotIndex() {
+        return snapshotIndex;
+    }
+
+    @Override
+    public boolean isSnapshotDue() {
+        return isSnapshotDue;
+    }
+
+    @Override
+    public boolean isWritingSnapshot() {
+        return isWritingSnapshot;
+    }
+
+    @Override
+    public boolean answersProbes() {
+        return answersProbes;
+    }
+
+    @Override
+    public long getRoundTripNs(long nowNs) {
+        return roundTrip.getDelayNs(nowNs);
+    }
+
+    @Override
+    public LatencyEstimate getLatency() {
+        return latency;
+    }
+
+    @Override
+    public double getMeanLatencyNs() {
+        return meanLatencyNs;
     }
 }

@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.leadership.LeadershipTiming;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -40,7 +41,7 @@ public record RaftConfig(
      * @param minTimeoutNs the silence after which a follower suspects a busy leader on a cluster without jitter
      * @param maxTimeoutNs the limit of the adaptive timeout
      */
-    public record Timing(long minTimeoutNs, long maxTimeoutNs) {
+    public record Timing(long minTimeoutNs, long maxTimeoutNs) implements LeadershipTiming {
         static final int HEARTBEATS_PER_TIMEOUT = 4;
 
         /** The heartbeats for a shorter one would take more than a tenth of an idle leader's core. */
@@ -60,8 +61,8 @@ public record RaftConfig(
             return new Timing(minTimeoutNs, Math.max(400_000_000, 4 * minTimeoutNs));
         }
 
-        /** Returns the lowest timeout for an idle leader, which is also the lowest handover margin. */
-        long getBaseTimeoutNs() {
+        @Override
+        public long getBaseTimeoutNs() {
             return Math.max(minTimeoutNs, MIN_BASE_TIMEOUT_NS);
         }
 
@@ -79,7 +80,8 @@ public record RaftConfig(
             return isBusy ? getBaseTimeoutNs() : Math.max(100_000_000, getBaseTimeoutNs());
         }
 
-        long getStatusIntervalNs() {
+        @Override
+        public long getStatusIntervalNs() {
             return scaleTime(50_000_000, 1, 3);
         }
 
@@ -88,8 +90,8 @@ public record RaftConfig(
             return scaleTime(400_000_000, 4, 12);
         }
 
-        /** Returns after how long a disk operation has stalled, and a missing link counts against a leader. */
-        long getStallTimeoutNs() {
+        @Override
+        public long getStallTimeoutNs() {
             return scaleTime(400_000_000, 2, 20);
         }
 
@@ -98,8 +100,8 @@ public record RaftConfig(
             return scaleTime(250_000_000, 2, 25);
         }
 
-        /** Returns how long restarted members wait for the absent ones before they proceed without them. */
-        long getAbsenceTimeoutNs() {
+        @Override
+        public long getAbsenceTimeoutNs() {
             return scaleTime(1_000_000_000, 4, 50);
         }
 

@@ -1,12 +1,13 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.TransferReason;
+import io.holdfast.consensus.leadership.LeadershipPolicy;
 import io.holdfast.consensus.repair.StorageRepair;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
@@ -46,7 +47,6 @@ public final class RaftLog implements ReplicatedLog {
     private final Replica replica;
     private final Applier applier;
     private final SnapshotManager snapshots;
-    private final SnapshotTurns snapshotTurns;
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
     private final StorageRepair repair;
@@ -54,8 +54,8 @@ public final class RaftLog implements ReplicatedLog {
     private final RecoveryGate gate;
     private final LogClock logClock;
     private final ConsensusInvariants invariants;
-    private final CostMonitor costMonitor;
-    private final HandoverPolicy handoverPolicy;
+    private final LatencyMonitor latencyMonitor;
+    private final LeadershipPolicy policy;
     private final Leader leader;
     private final Follower follower;
     private final Election election;
@@ -102,23 +102,20 @@ public final class RaftLog implements ReplicatedLog {
         gate = new RecoveryGate(replica, witnesses, nowNs);
         logClock = new LogClock(replica, clock);
         invariants = new ConsensusInvariants(log, config.selfIndex());
-        HandoverMargin margin = new HandoverMargin(config.timing(), nowNs);
-        costMonitor = new CostMonitor(replica, applier, margin, nowNs);
-        handoverPolicy = new HandoverPolicy(replica, margin);
         leader = new Leader(
                 replica,
                 applier,
-                handoverPolicy,
                 clock,
                 logClock,
                 limits.getChunkBytes(),
                 durationNs -> timers.replication().accept(durationNs));
+        policy = new LeadershipPolicy(new LeadershipInput(replica, leader, snapshots), leader, nowNs);
+        latencyMonitor = new LatencyMonitor(replica, applier, policy, nowNs);
         follower = new Follower(replica, gate, installer, environment::stopNode);
-        election = new Election(replica, gate, leader, handoverPolicy, environment.getRandom(), nowNs);
+        election = new Election(replica, gate, leader, policy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
-        snapshotTurns = new SnapshotTurns(replica, snapshots, leader);
         dispatcher = new MessageDispatcher(
-                replica, logClock, costMonitor, election, leader, follower, server, installer, repair);
+                replica, logClock, latencyMonitor, election, leader, follower, server, installer, repair);
         for (int member = 0; member < config.selfIndex(); member++) {
             transport.dial(NodeId.ofMatcher(member), config.matcherAddresses().get(member), this);
         }
@@ -137,8 +134,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public long getHandoverCount(HandoverReason reason) {
-        return handoverPolicy.getHandoverCount(reason);
+    public long getTransferCount(TransferReason reason) {
+        return replica.getTransferCount(reason);
     }
 
     @Override
@@ -236,9 +233,7 @@ public final class RaftLog implements ReplicatedLog {
     public boolean transferLeadership(int targetIndex) {
         long nowNs = clock.getNanoTime();
         environment.requestWakeUp(nowNs);
-        return leader.isEstablished()
-                && (targetIndex == config.selfIndex()
-                        || leader.requestHandover(targetIndex, HandoverReason.REQUEST, nowNs));
+        return leader.isEstablished() && (targetIndex == config.selfIndex() || requestTransfer(targetIndex, nowNs));
     }
 
     @Override
@@ -268,7 +263,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void setClientDelayNs(long delayNs) {
-        replica.cost.gatewayDelayNs = delayNs;
+        replica.latency.gatewayDelayNs = delayNs;
     }
 
     @Override
@@ -330,7 +325,7 @@ public final class RaftLog implements ReplicatedLog {
     public boolean isClusterRestarting() {
         long nowNs = clock.getNanoTime();
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs) && !peer.isGated) {
+            if (peer.isReachable(nowNs) && !peer.isRecovering) {
                 return false;
             }
         }
@@ -351,27 +346,29 @@ public final class RaftLog implements ReplicatedLog {
         replica.diskMonitor.doWork(detector.getRunningTimeNs(nowNs));
         follower.acknowledgeEntries();
         gate.doWork(nowNs);
-        costMonitor.updateCost(nowNs);
-        handoverPolicy.compareCosts(nowNs);
+        latencyMonitor.updateLatency(nowNs);
+        policy.compareLatencies(nowNs);
         election.doWork(nowNs);
         int workCount = 0;
         if (replica.isLeading()) {
             leader.advanceCommitIndex();
             workCount += leader.doWork(nowNs);
+            policy.reviewLeadership(nowNs);
+            leader.checkTransferAndStepDown(policy.isReplacementOverdue(nowNs), nowNs);
         }
         invariants.checkState(replica.isLeading(), applier.getAppliedIndex());
         publishRole();
         workCount += applier.doWork();
-        costMonitor.updateApplyDelay(nowNs);
+        latencyMonitor.updateApplyDelay(nowNs);
         long matchIndex = replica.isLeading() ? log.getDurableIndex() : follower.getDurableMatchIndex();
         gate.onProgress(Math.min(matchIndex, applier.getAppliedIndex()));
         publishRole();
         broadcaster.doWork(nowNs);
-        costMonitor.sendProbesIfDue(handoverPolicy.isComparisonPending(), nowNs);
-        snapshots.setRecovering(gate.isClosed() || snapshotTurns.isPeerDownloading(nowNs));
-        snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), snapshotTurns.checkTurn(nowNs));
+        latencyMonitor.sendProbesIfDue(nowNs);
+        snapshots.setRecovering(gate.isClosed() || replica.isPeerDownloading(nowNs));
+        snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), policy.checkSnapshotTurn(nowNs));
         for (Peer peer : replica.peers) {
-            if (!peer.isHeard(nowNs) || peer.isDiskStalled) {
+            if (!peer.isReachable(nowNs) || peer.isDiskStalled) {
                 installer.onMemberSuspected(peer.index, nowNs);
             }
         }
@@ -424,6 +421,17 @@ public final class RaftLog implements ReplicatedLog {
             outbox.setLink(link.getPeer().index(), null);
             resetMember(link.getPeer().index());
         }
+    }
+
+    private boolean requestTransfer(int targetIndex, long nowNs) {
+        if (leader.isTransferring()) {
+            return targetIndex == NO_NODE || targetIndex == leader.getTransferTarget();
+        }
+        int successorIndex = policy.findSuccessor(targetIndex, nowNs);
+        if (successorIndex != NO_NODE) {
+            leader.startTransfer(successorIndex, TransferReason.REQUEST, nowNs);
+        }
+        return successorIndex != NO_NODE;
     }
 
     /** Forgets all that {@code member} has said, since its next link may come from a process with another disk. */

@@ -151,7 +151,7 @@ final class RecoveryEvidence {
         long previousIndex = appliedIndex;
         long lastIndex = 0;
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)) {
+            if (peer.isReachable(nowNs)) {
                 appliedIndex = Math.max(appliedIndex, peer.appliedIndex);
                 lastIndex = Math.max(lastIndex, peer.last.getIndex());
             }
@@ -163,7 +163,7 @@ final class RecoveryEvidence {
     private boolean isLinkPending(long nowNs) {
         int runningSet = 0;
         for (Peer peer : replica.peers) {
-            runningSet |= peer.isHeard(nowNs) ? peer.heardSet : 0;
+            runningSet |= peer.isReachable(nowNs) ? peer.heardSet : 0;
         }
         return (runningSet & ~replica.getHeardSet(nowNs)) != 0;
     }
@@ -172,7 +172,7 @@ final class RecoveryEvidence {
         longestLog.set(replica.log.getLastTerm(), replica.log.getLastIndex());
         for (Peer peer : replica.peers) {
             // No candidate can be required to match a member that cannot win an election itself.
-            if (peer.isHeard(nowNs) && !peer.isDiskStalled && membership.isQuorum(peer.heardSet)) {
+            if (peer.isReachable(nowNs) && !peer.isDiskStalled && membership.isQuorum(peer.heardSet)) {
                 longestLog.raiseTo(peer.last);
             }
         }
@@ -181,12 +181,12 @@ final class RecoveryEvidence {
         restartedCount = ownDisk == OwnDisk.LOST ? 0 : 1;
         unconfirmedCount = ownDisk == OwnDisk.POSSIBLY_OLD ? 1 : 0;
         for (Peer peer : replica.peers) {
-            if (!peer.isHeard(nowNs) || !(peer.isReplacement || longestLog.covers(peer.durable))) {
+            if (!peer.isReachable(nowNs) || !(peer.isReplacement || longestLog.covers(peer.durable))) {
                 absentSet |= Membership.toSet(peer.index);
             } else if (!peer.isReplacement) {
                 intactSet |= Membership.toSet(peer.index);
-                restartedCount += peer.isGated ? 1 : 0;
-                unconfirmedCount += peer.isGated && !peer.isDiskConfirmed ? 1 : 0;
+                restartedCount += peer.isRecovering ? 1 : 0;
+                unconfirmedCount += peer.isRecovering && !peer.isDiskConfirmed ? 1 : 0;
             }
         }
     }
@@ -194,7 +194,7 @@ final class RecoveryEvidence {
     private boolean hasLeader(long nowNs) {
         boolean hasLeader = false;
         for (Peer peer : replica.peers) {
-            hasLeader |= peer.isHeard(nowNs) && membership.isMember(peer.leaderIndex);
+            hasLeader |= peer.isReachable(nowNs) && membership.isMember(peer.leaderIndex);
         }
         return hasLeader;
     }

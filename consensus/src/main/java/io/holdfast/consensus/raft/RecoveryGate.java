@@ -124,10 +124,10 @@ final class RecoveryGate {
     boolean mustRecordLoss(long nowNs) {
         boolean isElectionForced = hasUnrecordedLoss && !isLossInLog(forceCommandId);
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs) && !peer.canRecordLoss) {
+            if (peer.isReachable(nowNs) && !peer.canRecordLoss) {
                 return false;
             }
-            isElectionForced |= peer.isHeard(nowNs) && peer.hasUnrecordedLoss && !isLossInLog(peer.forceCommandId);
+            isElectionForced |= peer.isReachable(nowNs) && peer.hasUnrecordedLoss && !isLossInLog(peer.forceCommandId);
         }
         return isElectionForced;
     }

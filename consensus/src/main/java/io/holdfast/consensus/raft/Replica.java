@@ -3,8 +3,12 @@ package io.holdfast.consensus.raft;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.TransferReason;
+import io.holdfast.consensus.leadership.MemberView;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.wire.Outbox;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -38,7 +42,7 @@ final class Replica {
     /** The other members, in index order. */
     final Peer[] peers;
 
-    final Cost cost = new Cost();
+    final MeasuredLatency latency = new MeasuredLatency();
 
     /** How many gateways this replica reaches both ways. */
     int clientCount;
@@ -48,6 +52,7 @@ final class Replica {
     int successorIndex = ReplicatedLog.NO_NODE;
 
     private final LogPosition lastPosition = new LogPosition();
+    private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
     private State state = State.SUSPECTING;
     private int leaderIndex = ReplicatedLog.NO_NODE;
     private int linkEpoch;
@@ -80,7 +85,7 @@ final class Replica {
     int getHeardSet(long nowNs) {
         int heardSet = selfSet;
         for (Peer peer : peers) {
-            heardSet |= peer.isHeard(nowNs) ? Membership.toSet(peer.index) : 0;
+            heardSet |= peer.isReachable(nowNs) ? Membership.toSet(peer.index) : 0;
         }
         return heardSet;
     }
@@ -89,8 +94,9 @@ final class Replica {
     int getFollowingSet(long nowNs) {
         int followingSet = selfSet;
         for (Peer peer : peers) {
-            followingSet |=
-                    peer.isHeard(nowNs) && peer.leaderIndex == config.selfIndex() ? Membership.toSet(peer.index) : 0;
+            followingSet |= peer.isReachable(nowNs) && peer.leaderIndex == config.selfIndex()
+                    ? Membership.toSet(peer.index)
+                    : 0;
         }
         return followingSet;
     }
@@ -99,7 +105,7 @@ final class Replica {
     int countReachedMembers(long nowNs) {
         int memberCount = 0;
         for (Peer peer : peers) {
-            memberCount += peer.isHeard(nowNs) && peer.hearsThisReplica && !peer.isDiskStalled ? 1 : 0;
+            memberCount += peer.isReachable(nowNs) && peer.hearsThisReplica && !peer.isDiskStalled ? 1 : 0;
         }
         return memberCount;
     }
@@ -108,23 +114,43 @@ final class Replica {
      * A member's Probes may be late, so its round trip is a lower bound. That leaves out what this replica causes itself,
      * and a leader's silence within the timeout.
      */
-    long getCostNs(Peer peer, long nowNs) {
-        long excusedNs = Math.max(cost.majorityDelayNs, peer.index == leaderIndex ? detector.getTimeoutNs() : 0);
-        return Math.max(peer.cost.getTotalNs(), peer.roundTrip.getDelayNs(nowNs) - excusedNs);
+    long getLatencyNs(MemberView peer, long nowNs) {
+        long excusedNs =
+                Math.max(latency.majorityDelayNs, peer.getIndex() == leaderIndex ? detector.getTimeoutNs() : 0);
+        return Math.max(peer.getLatency().getTotalNs(), peer.getRoundTripNs(nowNs) - excusedNs);
     }
 
     /** Returns how long a round of votes is expected to take. */
     long getVoteDelayNs() {
-        return Math.min(cost.majorityDelayNs, config.timing().getBaseTimeoutNs());
+        return Math.min(latency.majorityDelayNs, config.timing().getBaseTimeoutNs());
     }
 
     /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
     int getStalledSet(long nowNs) {
         int stalledSet = diskMonitor.isStalled() ? selfSet : 0;
         for (Peer peer : peers) {
-            stalledSet |= peer.isHeard(nowNs) && peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
+            stalledSet |= peer.isReachable(nowNs) && peer.isDiskStalled ? Membership.toSet(peer.index) : 0;
         }
         return stalledSet;
+    }
+
+    /** Tells whether a restarted member needs entries that this replica has dropped, and so downloads a snapshot. */
+    boolean isPeerDownloading(long nowNs) {
+        for (Peer peer : peers) {
+            if (peer.isRecovering && peer.isReachable(nowNs) && peer.last.getIndex() < log.getBaseIndex()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void recordTransfer(TransferReason reason) {
+        transferCounts.put(reason, getTransferCount(reason) + 1);
+        changeListener.accept(new LeaderChange(getTerm() + 1, reason.getDescription(), null));
+    }
+
+    long getTransferCount(TransferReason reason) {
+        return transferCounts.getOrDefault(reason, 0L);
     }
 
     State getState() {

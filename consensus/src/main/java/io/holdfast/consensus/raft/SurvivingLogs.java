@@ -30,7 +30,7 @@ final class SurvivingLogs {
 
     void updatePositions(long nowNs) {
         for (Peer peer : replica.peers) {
-            if (peer.isHeard(nowNs)) {
+            if (peer.isReachable(nowNs)) {
                 awaitedSet &= ~Membership.toSet(peer.index);
                 if (peer.hasUnrecordedLoss) {
                     // The operator has accepted that member's log as it is now, which may be truncated or empty.

@@ -2,8 +2,8 @@ package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.Role;
+import io.holdfast.consensus.TransferReason;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
@@ -45,7 +45,7 @@ class HandoverRuleTest {
 
         assertThat(delayMs).isBetween(8, 14);
         assertThat(getTerm()).isEqualTo(term + 1);
-        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.MAJORITY_DELAY))
+        assertThat(cluster.getLog(leader).getTransferCount(TransferReason.MAJORITY_DELAY))
                 .isOne();
     }
 
@@ -70,7 +70,7 @@ class HandoverRuleTest {
         cluster.getLog(leader).setClientDelayNs(30 * MS);
 
         assertThat(cluster.waitForLeaderOtherThan(leader)).isLessThan(15 * MS);
-        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.GATEWAY_DELAY))
+        assertThat(cluster.getLog(leader).getTransferCount(TransferReason.GATEWAY_DELAY))
                 .isOne();
     }
 
@@ -141,7 +141,7 @@ class HandoverRuleTest {
         requestLeaderSnapshotAfterLongOne(cluster.findFollower(1));
         cluster.waitForLeaderOtherThan(leader);
 
-        assertThat(cluster.getLog(leader).getHandoverCount(HandoverReason.SNAPSHOT))
+        assertThat(cluster.getLog(leader).getTransferCount(TransferReason.SNAPSHOT))
                 .isOne();
     }
 

@@ -1,9 +1,9 @@
 package io.holdfast.matcher.log;
 
 import io.holdfast.config.Metrics;
-import io.holdfast.consensus.HandoverReason;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.TransferReason;
 import io.holdfast.matcher.repair.ScrubMetrics;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.MetricSamplers;
@@ -69,13 +69,13 @@ final class LogMetrics {
             samplers.addSampler(
                     () -> gauge.setValue(TimeUnit.NANOSECONDS.toMicros(log.getRoundTripNs(member.index()))));
         }
-        for (HandoverReason reason : HandoverReason.values()) {
+        for (TransferReason reason : TransferReason.values()) {
             Metrics.Counter counter = metrics.addCounter(
                     "handovers",
                     "How often this matcher has handed over, or voted to replace a running leader.",
                     "reason",
                     reason.name().toLowerCase(Locale.ROOT));
-            samplers.addSampler(() -> counter.add(log.getHandoverCount(reason) - counter.getValue()));
+            samplers.addSampler(() -> counter.add(log.getTransferCount(reason) - counter.getValue()));
         }
     }
 

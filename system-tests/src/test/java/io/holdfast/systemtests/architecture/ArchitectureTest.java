@@ -98,6 +98,7 @@ class ArchitectureTest {
     @CsvSource(
             delimiter = ':',
             value = {
+                "consensus: leadership: sbe",
                 "engine: memory: ''",
                 "engine: pipeline: ''",
                 "engine: matching: budget memory pipeline version",

@@ -1,7 +1,7 @@
 package io.holdfast.consensus;
 
 /** Why a leader that still runs is replaced. */
-public enum HandoverReason {
+public enum TransferReason {
     REQUEST("it was asked to"),
     SNAPSHOT("its snapshot is due"),
     GATEWAY_REACH("another member reaches more gateways"),
@@ -13,7 +13,7 @@ public enum HandoverReason {
 
     private final String description;
 
-    HandoverReason(String description) {
+    TransferReason(String description) {
         this.description = description;
     }
 

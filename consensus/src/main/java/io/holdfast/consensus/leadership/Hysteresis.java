@@ -1,12 +1,12 @@
-package io.holdfast.consensus.raft;
+package io.holdfast.consensus.leadership;
 
-import io.holdfast.consensus.HandoverReason;
+import io.holdfast.consensus.TransferReason;
 
 /**
- * By how much a leader's cost must exceed another member's. It doubles when a leader is replaced soon after its
+ * By how much a leader's latency must exceed another member's. It doubles when a leader is replaced soon after its
  * election, which shows that the previous change gained nothing, and then decays. All members share it.
  */
-final class HandoverMargin {
+final class Hysteresis {
     private static final long HALF_LIFE_NS = 5_000_000_000L;
     private static final long MIN_USEFUL_TERM_NS = 2_000_000_000L;
 
@@ -22,7 +22,7 @@ final class HandoverMargin {
     private static final int MAX_REACH_DOUBLING_COUNT = 9;
     private static final long REACH_BACKOFF_TIMEOUT_NS = 600_000_000_000L;
 
-    private final RaftConfig.Timing timing;
+    private final LeadershipTiming timing;
     private long backoffEndNs;
     private long term;
     private long termStartNs;
@@ -32,7 +32,7 @@ final class HandoverMargin {
     private int reachDoublingCount;
     private long reachReplacedNs;
 
-    HandoverMargin(RaftConfig.Timing timing, long nowNs) {
+    Hysteresis(LeadershipTiming timing, long nowNs) {
         this.timing = timing;
         backoffEndNs = nowNs;
         termStartNs = nowNs;
@@ -68,19 +68,20 @@ final class HandoverMargin {
     }
 
     /** It is larger after an election, a catch-up or an outage, whose backlog would slow any leader. */
-    long getMarginNs(long nowNs) {
+    long getHysteresisNs(long nowNs) {
         long backoffNs = getBackoffNs(nowNs);
-        long marginNs = timing.getBaseTimeoutNs() << (backoffNs / HALF_LIFE_NS);
-        marginNs += (long) ((double) marginNs * (double) (backoffNs % HALF_LIFE_NS) / HALF_LIFE_NS);
+        long hysteresisNs = timing.getBaseTimeoutNs() << (backoffNs / HALF_LIFE_NS);
+        hysteresisNs += (long) ((double) hysteresisNs * (double) (backoffNs % HALF_LIFE_NS) / HALF_LIFE_NS);
 
-        return Math.min(Math.max(marginNs, Math.max(backlogEndNs, catchUpBacklogEndNs) - nowNs), getMaxMarginNs());
+        return Math.min(
+                Math.max(hysteresisNs, Math.max(backlogEndNs, catchUpBacklogEndNs) - nowNs), getMaxHysteresisNs());
     }
 
-    long getMaxMarginNs() {
+    long getMaxHysteresisNs() {
         return 2 * timing.getStallTimeoutNs();
     }
 
-    /** Returns the time until the margin has decayed to its minimum. */
+    /** Returns the time until the hysteresis has decayed to its minimum. */
     long getBackoffNs(long nowNs) {
         return Math.max(0, backoffEndNs - nowNs);
     }
@@ -96,8 +97,8 @@ final class HandoverMargin {
         return timing.getStallTimeoutNs() << getReachDoublingCount(nowNs);
     }
 
-    void onLeaderReplaced(HandoverReason reason, long nowNs) {
-        if (reason == HandoverReason.MEMBER_REACH) {
+    void onLeaderReplaced(TransferReason reason, long nowNs) {
+        if (reason == TransferReason.MEMBER_REACH) {
             reachDoublingCount = Math.min(getReachDoublingCount(nowNs) + 1, MAX_REACH_DOUBLING_COUNT);
             reachReplacedNs = nowNs;
         } else if (nowNs - termStartNs < MIN_USEFUL_TERM_NS) {

@@ -1,49 +1,50 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.leadership.LeadershipPolicy;
 import io.holdfast.consensus.sbe.ProbeDecoder;
+import io.holdfast.consensus.sbe.ProbeEncoder;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.platform.DelayEstimator;
 
-/** Measures this replica's {@link Cost}, and exchanges it with every member in Probes, which also time the round trips. */
-final class CostMonitor {
+/** Measures this replica's {@link MeasuredLatency}, and exchanges it with every member in Probes, which also time the round trips. */
+final class LatencyMonitor {
     private final Replica replica;
     private final RaftConfig.Timing timing;
     private final Applier applier;
-    private final HandoverMargin margin;
+    private final LeadershipPolicy policy;
     private final DelayEstimator applyDelay = new DelayEstimator();
     private final long[] memberValues;
     private long applyTargetIndex;
     private long lastAppliedIndex;
     private long probeSentNs;
 
-    CostMonitor(Replica replica, Applier applier, HandoverMargin margin, long nowNs) {
+    LatencyMonitor(Replica replica, Applier applier, LeadershipPolicy policy, long nowNs) {
         this.replica = replica;
         this.applier = applier;
-        this.margin = margin;
+        this.policy = policy;
         timing = replica.config.timing();
         memberValues = new long[replica.membership.memberCount()];
         probeSentNs = nowNs;
     }
 
-    void updateCost(long nowNs) {
-        replica.cost.diskDelayNs = replica.diskMonitor.getDelayNs();
-        replica.cost.applyDelayNs = applyDelay.getDelayNs(nowNs);
-        replica.cost.majorityDelayNs = measureMajorityDelayNs(nowNs);
-        recordSlowDisk(replica.cost, nowNs);
+    void updateLatency(long nowNs) {
+        replica.latency.diskDelayNs = replica.diskMonitor.getDelayNs();
+        replica.latency.applyDelayNs = applyDelay.getDelayNs(nowNs);
+        replica.latency.majorityDelayNs = measureMajorityDelayNs(nowNs);
+        recordSlowDisk(replica.latency, nowNs);
         for (Peer peer : replica.peers) {
-            recordSlowDisk(peer.cost, nowNs);
+            recordSlowDisk(peer.latency, nowNs);
         }
     }
 
-    private void recordSlowDisk(Cost cost, long nowNs) {
-        if (cost.diskDelayNs >= timing.getStallTimeoutNs() / 4) {
-            cost.slowDiskSeenNs = nowNs;
+    private void recordSlowDisk(MeasuredLatency latency, long nowNs) {
+        if (latency.diskDelayNs >= timing.getStallTimeoutNs() / 4) {
+            latency.slowDiskSeenNs = nowNs;
         }
     }
 
-    /** {@code isUrgent} tells that a decision waits for current costs. */
-    void sendProbesIfDue(boolean isUrgent, long nowNs) {
-        long intervalNs = isUrgent
+    void sendProbesIfDue(long nowNs) {
+        long intervalNs = policy.isComparisonPending()
                 ? timing.getHeartbeatIntervalNs(LeaderLoad.IDLE)
                 : timing.getProbeIntervalNs(replica.detector.isLeaderBusy());
         if (nowNs - probeSentNs < intervalNs) {
@@ -54,7 +55,7 @@ final class CostMonitor {
             if (peer.answersProbes) {
                 peer.roundTrip.onStarted(nowNs);
             }
-            peer.updateMeanCost(replica.getCostNs(peer, nowNs), nowNs);
+            peer.updateMeanLatency(replica.getLatencyNs(peer, nowNs), nowNs);
             sendProbe(peer, false, nowNs, nowNs);
         }
         shareJitter(nowNs);
@@ -62,10 +63,9 @@ final class CostMonitor {
 
     void onProbe(Peer peer, ProbeDecoder probe, long nowNs) {
         peer.onProbe(probe);
-        margin.adoptBackoff(probe.backoffNs(), nowNs);
+        policy.adoptHysteresis(peer.index, probe, nowNs);
         if (peer.index == replica.getLeaderIndex()) {
             replica.successorIndex = probe.successorIndex();
-            margin.extendCatchUpBacklog(probe.catchUpBacklogNs(), nowNs);
         }
         if (probe.isReply() != 0) {
             peer.onProbeReply(probe.requestTimeNs(), nowNs);
@@ -79,7 +79,7 @@ final class CostMonitor {
         long appliedIndex = applier.getAppliedIndex();
         long commitIndex = replica.log.getCommitIndex();
         for (Peer peer : replica.peers) {
-            commitIndex = Math.max(commitIndex, peer.isHeard(nowNs) ? peer.appliedIndex : 0);
+            commitIndex = Math.max(commitIndex, peer.isReachable(nowNs) ? peer.appliedIndex : 0);
         }
         if (appliedIndex != lastAppliedIndex) {
             lastAppliedIndex = appliedIndex;
@@ -96,10 +96,10 @@ final class CostMonitor {
 
     /** The delays are negated, because a quorum's value is the highest that a majority reaches. */
     private long measureMajorityDelayNs(long nowNs) {
-        memberValues[replica.config.selfIndex()] = -replica.cost.diskDelayNs;
+        memberValues[replica.config.selfIndex()] = -replica.latency.diskDelayNs;
         for (Peer peer : replica.peers) {
-            long delayNs = peer.roundTrip.getDelayNs(nowNs) + peer.cost.diskDelayNs;
-            memberValues[peer.index] = -Math.max(delayNs, peer.isHeard(nowNs) ? 0 : peer.getSilenceNs(nowNs));
+            long delayNs = peer.roundTrip.getDelayNs(nowNs) + peer.latency.diskDelayNs;
+            memberValues[peer.index] = -Math.max(delayNs, peer.isReachable(nowNs) ? 0 : peer.getSilenceNs(nowNs));
         }
         return -replica.membership.getQuorumValue(memberValues);
     }
@@ -109,25 +109,24 @@ final class CostMonitor {
         long ownJitterNs = replica.detector.getOwnJitterNs();
         memberValues[replica.config.selfIndex()] = ownJitterNs;
         for (Peer peer : replica.peers) {
-            memberValues[peer.index] = peer.answersProbes && peer.isHeard(nowNs) ? peer.jitterNs : ownJitterNs;
+            memberValues[peer.index] = peer.answersProbes && peer.isReachable(nowNs) ? peer.jitterNs : ownJitterNs;
         }
         replica.detector.setSharedJitterNs(replica.membership.getQuorumValue(memberValues));
     }
 
     private void sendProbe(Peer peer, boolean isReply, long requestTimeNs, long nowNs) {
-        replica.outbox
+        ProbeEncoder probe = replica.outbox
                 .startProbe()
                 .requestTimeNs(requestTimeNs)
-                .gatewayDelayNs(replica.cost.gatewayDelayNs)
-                .majorityDelayNs(replica.cost.majorityDelayNs)
-                .diskDelayNs(replica.cost.diskDelayNs)
-                .applyDelayNs(replica.cost.applyDelayNs)
+                .gatewayDelayNs(replica.latency.gatewayDelayNs)
+                .majorityDelayNs(replica.latency.majorityDelayNs)
+                .diskDelayNs(replica.latency.diskDelayNs)
+                .applyDelayNs(replica.latency.applyDelayNs)
                 .jitterNs(replica.detector.getOwnJitterNs())
-                .backoffNs(margin.getBackoffNs(nowNs))
-                .catchUpBacklogNs(margin.getCatchUpBacklogNs(nowNs))
                 .successorIndex((byte) replica.successorIndex)
                 .reachedMemberCount((short) replica.countReachedMembers(nowNs))
                 .isReply((short) (isReply ? 1 : 0));
+        policy.encodeHysteresis(probe, nowNs);
         replica.outbox.sendProbe(peer.index);
     }
 }
