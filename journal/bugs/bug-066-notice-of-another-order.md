@@ -40,3 +40,5 @@ would avoid that, and it would [lock out](bug-067-no-notice-for-unloaded-order.m
 
 **Cost.** A ClOrdID without an order takes an order record until the close, on the matchers and the gateway. From cluster version 4.
 The filter takes up to 5% of the heap, once the day's orders exceed the table. A withheld notice, or a false positive of the filter, is a late response.
+
+**Later.** [Bug 117](bug-117-clordid-reused-after-business-reject.md) replaces these rules for a reused ClOrdID.

@@ -1,4 +1,4 @@
-# A resent request took a reused ClOrdID, and a cancel ended the wrong order (partly open)
+# A resent request took a reused ClOrdID, and a cancel ended the wrong order
 
 **Found by** a model that checked a record of brokers' messages, and one that followed that lead with random chains of replaces and cancels.
 
@@ -29,3 +29,5 @@ An isolated gateway refuses replace Y, gives a notice for a cancel of Y, and is 
 one outcome, so the later copy cannot apply. `ResentReuseScenarioTest.refusesAResentCancelOnceIfOnlyAnUnreachableGatewayHasTheRefusal` pins this.
 
 Likewise, if the broker resends the first use of K and gap-fills its reuse, no reachable node has any trace of the reuse, so K leads to the first order.
+
+**Later.** [Bug 117](bug-117-clordid-reused-after-business-reject.md) replaces these rules for a reused ClOrdID.

@@ -1,4 +1,4 @@
-# The reject of a resent duplicate lacks its order (open)
+# The reject of a resent duplicate lacks its order
 
 Found by a model that fixed [a related bug](bug-duplicate-detaches-clordid.md).
 
@@ -9,3 +9,5 @@ Found by a model that fixed [a related bug](bug-duplicate-detaches-clordid.md).
 **Why it stays.** Giving K its last position would move the fault to the sequence L of A, K of L, L of B, K of A. A fix needs the position of every use, and was not tried.
 
 **Test.** The last assertion of `ResentReuseScenarioTest.keepsAClOrdIdWhoseReuseNamedTheSameOrderThroughAnotherReusedClOrdId` is expected to fail.
+
+**Later.** [Bug 117](bug-117-clordid-reused-after-business-reject.md) replaces these rules for a reused ClOrdID.

@@ -15,3 +15,5 @@ uses K up, so the late record does not attach K. In the second the late record a
 
 **Test.** `resolvesAResentReplaceOnceItsPredecessorsRefusalIsReachableAgain` and
 `describesTheCanceledOrderInTheNoticeIfTheResentFirstUseNamedNoOrder` of `ResentReuseScenarioTest` are expected failures.
+
+**Later.** [Bug 117](bug-117-clordid-reused-after-business-reject.md) replaces these rules for a reused ClOrdID.

@@ -15,3 +15,5 @@ that after its Logon. A cancel of K then cancelled A.
 **Not covered.** By reading, a held request that a Logon has overtaken still keeps an earlier refusal. A later refusal may have no stored position.
 
 **Cost.** None. From cluster version 4.
+
+**Later.** [Bug 117](bug-117-clordid-reused-after-business-reject.md) replaces these rules for a reused ClOrdID.

@@ -149,3 +149,26 @@ whole day's would load several times the open orders, against a takeover target 
 While a connection lacks some of the day's ClOrdIDs, a request with an unknown 41 gets its outcome but no notice. A duplicate of
 a missing ClOrdID then counts as a first use, so a notice can describe the duplicate's order. Withholding the notice of every
 request that names a pending one would be exact, but would make responses late for brokers that send no duplicates.
+
+## Revision: the first committed use keeps a ClOrdID
+
+"The latest refusal decides" caused [bug 117](../bugs/bug-117-clordid-reused-after-business-reject.md). A fix would need the position of every use, and
+would still be wrong while a record is unreachable. So a replace with 380=4 now uses up its ClOrdID. The inverted hash remains for replays and for an earlier day's held requests.
+
+Two cases need more than that rule:
+
+- The broker's resend of that same replace is no duplicate. Its position shows that.
+- A refusal without an order that is committed after a close would take a ClOrdID from the new day. The gateway's receive time drops it.
+
+### A close that the gateway may have missed
+
+The gateway has the same input with and without the close, so a notice is wrong in one case or late in both.
+
+| option | verdict |
+| --- | --- |
+| Withhold every notice through a repeated ClOrdID | Late also for a plain retry of a replace. Not built. |
+| Bind the cancel to the order of its notice, and send no OrderID without a notice | Built and undone. A held duplicate that was applied after a close then led a later request to its own order (`leadsALateRefusalToNoOrderThroughAPendingDuplicate`). |
+| Withhold it only if a close would free the ClOrdID, and its second use could have a live order afterwards | Chosen. It takes one bit of the order's record. Two open orders with the same TimeInForce keep their notice. |
+
+A wrong guess: only a repeated ClOrdID needs a reload. Seed 19 of `OutageOutcomePropertyTest` failed until a refusal across a missed close caused one too, and
+until that reload also took the ClOrdIDs without an order.

@@ -8,6 +8,7 @@ import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.venue.ReportEncoder;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
     private static final Pattern UNPRINTABLE_PATTERN = Pattern.compile("[^ -~]");
+    private static final String REPLACE_MSG_TYPE = "G";
     private static final String NEW_ORDER_MSG_TYPE = "D";
     private static final Set<String> MSG_TYPES_WITH_CL_ORD_ID = Set.of(NEW_ORDER_MSG_TYPE, "F", "G", "H", "q");
 
@@ -74,6 +76,13 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         return isPendingNotice()
                 ? wrapNotice().requestType() != RequestType.NEW_ORDER
                 : !wrapReject().refMsgType().equals(NEW_ORDER_MSG_TYPE);
+    }
+
+    /** A BusinessMessageReject leaves the ClOrdID free, except that of a replace from release 0.4.0 on. */
+    boolean usesUpClOrdId() {
+        return !isBusinessReject()
+                || (wrapReject().actingVersion() >= ClusterVersion.V5
+                        && wrapReject().refMsgType().equals(REPLACE_MSG_TYPE));
     }
 
     long getTransactTimeNs() {

@@ -34,8 +34,8 @@ final class OrderResolver {
         }
     }
 
-    /** {@code isStored} is false until the matchers have answered the request, so that its ClOrdID may be used again. */
-    private record Binding(OrderKey order, boolean isStored) {}
+    /** Unless {@code isUsedUp}, the next request with that ClOrdID takes it. */
+    private record Binding(OrderKey order, boolean isUsedUp) {}
 
     /** {@code trackedClOrdIds} must have every ClOrdID by which a reject or a notice without an OrderID names its order. */
     OrderResolver(Set<String> trackedClOrdIds, NavigableSet<Long> closeTimesNs) {
@@ -45,7 +45,7 @@ final class OrderResolver {
 
     /** Lets {@code clOrdId} lead to an order from before the trail. */
     void bindClOrdId(String clOrdId, long orderId) {
-        bindingsByClOrdId.put(clOrdId, new Binding(OrderKey.ofOrderId(orderId), /* isStored= */ true));
+        bindingsByClOrdId.put(clOrdId, new Binding(OrderKey.ofOrderId(orderId), /* isUsedUp= */ true));
         releaseTimesNs.put(OrderKey.ofOrderId(orderId), Long.MAX_VALUE);
     }
 
@@ -60,7 +60,7 @@ final class OrderResolver {
         OrderKey order = orderId == 0 ? findOrderByClOrdId(record, timeNs) : OrderKey.ofOrderId(orderId);
         String clOrdId = clOrdIds.getFirst();
         if (trackedClOrdIds.contains(clOrdId) && takesClOrdId(record, findBinding(clOrdId, timeNs))) {
-            bindingsByClOrdId.put(clOrdId, new Binding(order, record.isReport()));
+            bindingsByClOrdId.put(clOrdId, new Binding(order, record.usesUpClOrdId()));
             releaseTimesNs.putIfAbsent(order, order.orderId() == 0 ? order.closeTimeNs() : Long.MAX_VALUE);
         }
         if (record.isReport() && releaseTimesNs.containsKey(order)) {
@@ -94,7 +94,7 @@ final class OrderResolver {
 
     private static boolean takesClOrdId(AuditRecord record, @Nullable Binding current) {
         if (!record.isReport()) {
-            return current == null || !current.isStored();
+            return current == null || !current.isUsedUp();
         }
         ReportDecoder report = record.wrapReport();
         return Messages.isOrderEvent(report) && report.reason() != Reason.DUPLICATE_CL_ORD_ID;

@@ -3,18 +3,25 @@ package io.holdfast.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.control.operator.StoredMessage;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.testsupport.ClOrdIdCase;
+import io.holdfast.testsupport.ClOrdIdCase.Response;
+import io.holdfast.testsupport.ClOrdIdCase.Step;
+import io.holdfast.testsupport.ClOrdIdCase.StepType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Messages are a minute apart, and are identified by their index in the trail. */
 class OrderSelectorTest {
@@ -118,6 +125,50 @@ class OrderSelectorTest {
 
         assertThat(selectIndexes(null, 1L)).containsExactly(0, 1, 2);
         assertThat(selectIndexes("Y", null)).containsExactly(0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @MethodSource(ClOrdIdCase.METHOD_SOURCE)
+    void resolvesTheClOrdId(ClOrdIdCase testCase) {
+        testCase.steps().forEach(this::addStep);
+        addReject("G", "PROBE", ClOrdIdCase.CL_ORD_ID);
+
+        for (long orderId = 1; orderId <= 3; orderId++) {
+            assertThat(selectIndexes(null, orderId).contains(trail.size() - 1))
+                    .as("order %d has the last message", orderId)
+                    .isEqualTo(orderId == testCase.expectedOrderNumber());
+        }
+    }
+
+    @Test
+    void followsTheLatestRefusalOfAnEarlierRelease() {
+        addReport(RequestType.NEW_ORDER, '0', 1, "A", "");
+        addReport(RequestType.NEW_ORDER, '0', 2, "B", "");
+        addReject("G", "K", "A");
+        new MessageHeaderEncoder()
+                .wrap(new UnsafeBuffer(trail.getLast().message().body()), 0)
+                .version(ClusterVersion.V4);
+        addReject("G", "K", "B");
+        addReject("G", "PROBE", "K");
+
+        assertThat(selectIndexes(null, 2L)).containsExactly(1, 3, 4);
+    }
+
+    private void addStep(Step step) {
+        if (step.type() == StepType.CLOSE) {
+            closeDay();
+        } else if (step.response() == Response.UNAVAILABLE) {
+            addReject(step.type() == StepType.REPLACE ? "G" : "D", step.clOrdId(), step.origClOrdId());
+        } else {
+            addReport(
+                            RequestType.valueOf(step.type().name()),
+                            (char) step.getOrdStatus(),
+                            step.orderNumber(),
+                            step.clOrdId(),
+                            step.origClOrdId())
+                    .execType(step.getExecType())
+                    .reason(step.response() == Response.DUPLICATE ? Reason.DUPLICATE_CL_ORD_ID : Reason.NONE);
+        }
     }
 
     private List<Integer> selectIndexes(@Nullable String clOrdId, @Nullable Long orderId) {

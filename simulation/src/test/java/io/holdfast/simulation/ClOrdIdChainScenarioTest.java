@@ -91,7 +91,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
     }
 
     @Test
-    void appliesAResentCancelToTheLatestUseOfARefusedClOrdId() {
+    void appliesAResentCancelToTheFirstUseOfARefusedClOrdId() {
         startVenue(ClusterVersion.LATEST);
         assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
         startOutage();
@@ -107,12 +107,15 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         broker.resendMessage(7, "F", "11=C|41=K" + BUY);
         simulator.runFor(SECOND_NS);
 
-        assertLastMessage("11=C", "150=4|37=1");
+        assertThat(broker.listMessages("35=9"))
+                .map(message -> SessionVenue.getField(message, 102))
+                .containsExactly("99", "6");
+        assertLastMessage("11=C", "150=4|37=3");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void cancelsNoOrderThroughARefusedClOrdIdThatAResendHasReused(boolean isAfterReset) {
+    void keepsARefusedClOrdIdThatAResendHasDuplicated(boolean isAfterReset) {
         startVenue(ClusterVersion.LATEST);
         startOutage();
         refuseReplace("K", "X");
@@ -125,14 +128,15 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         broker.resendMessage(reuseSeqNum, "G", "11=K|41=UNKNOWN" + TERMS);
         broker.resendMessage(reuseSeqNum + 1, "4", "123=Y|36=" + broker.getNextSeqNum());
 
-        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE");
+        assertResponse("H", "11=K" + BUY, "150=I|" + OPEN_STATE);
+        assertLastMessage("35=9", "11=K|102=6");
         startOutage();
-        assertNotices("37=NONE", "K");
+        assertNotices(OPEN_STATE, "K");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
-    void keepsARefusedClOrdIdWithItsOrderAfterAResendThatIsNotLater(int resentSeqNum) {
+    void keepsARefusedClOrdIdWithoutAnOrderAfterAResend(int resentSeqNum) {
         startVenue(ClusterVersion.LATEST);
         startOutage();
         refuseReplace("K", "UNKNOWN");
@@ -147,11 +151,11 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
             }
         }
 
-        assertResponse("F", "11=C|41=K" + BUY, "150=4|37=1");
+        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE");
     }
 
     @Test
-    void leavesARefusedClOrdIdFreeForReuse() {
+    void usesUpTheClOrdIdOfARefusedReplace() {
         startVenue(ClusterVersion.LATEST);
         assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
         startOutage();
@@ -161,14 +165,13 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
         refuseReplace("Y3", "X");
         endOutage();
 
-        assertResponse("D", "11=Y1" + TERMS, "150=0|37=4");
-        assertResponse("H", "11=Y2" + BUY, "150=I|37=3");
+        assertResponse("D", "11=Y1" + TERMS, "150=8|103=6|39=1");
+        assertResponse("H", "11=Y2" + BUY, "150=I|37=1");
         applyEvent(Event.MOVE);
         startOutage();
         refuseReplace("Y3", "OTHER");
 
-        assertNotices("37=4", "Y1");
-        assertNotices("37=3", "Y2", "Y3");
+        assertNotices(OPEN_STATE, "Y1", "Y2", "Y3");
     }
 
     @Test
@@ -301,7 +304,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
     @Test
     void keepsTheClOrdIdsOfAFinishedOrderWhenAnOutageReusesThem() {
         startVenue(ClusterVersion.LATEST);
-        assertResponse("D", "11=OTHER" + TERMS, "150=0|37=3");
+        assertResponse("D", "11=OTHER" + TERMS.replace("59=1", "59=0"), "150=0|37=3");
         assertResponse("F", "11=C|41=X" + BUY, "150=4");
         startOutage();
 

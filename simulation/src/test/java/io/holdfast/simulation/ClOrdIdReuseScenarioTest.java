@@ -48,10 +48,12 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
         sendPendingRequest(reuse);
 
         refuseReplace("Y", "A");
-        assertNotices(FINISHED_STATE, "A", "Y");
+        assertNoNotices("A", "Y");
         endOutage();
 
         assertResponse("G", "11=Z|41=Y" + TERMS, "35=9|37=3|39=4");
+        assertLastMessage("11=CANCEL-A", "35=9|37=3");
+        assertLastMessage("11=CANCEL-Y", "35=9|37=3");
         assertResponse("H", "11=X" + BUY, "150=I|39=1|" + OPEN_STATE);
         startOutage();
         assertResponse("F", "11=LAST|41=A" + BUY, "150=6|" + FINISHED_STATE);
@@ -80,7 +82,7 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
     @EnumSource
     void cancelsTheOrderThatTookTheClOrdIdAfterAnUnseenClose(Reuse reuse) {
         reuseAfterUnseenClose(reuse);
-        assertNotices("37=3|151=190", "A");
+        assertNoNotices("A");
         endOutage();
         simulator.runFor(SECOND_NS);
 
@@ -93,7 +95,7 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
         simulator.runFor(3 * SECOND_NS);
         cancelDayOrder();
         startOutage();
-        sendPendingRequest(Reuse.MISMATCHED_CANCEL);
+        assertResponse("F", "11=A|41=SELL2" + BUY, "150=6");
 
         assertNotices(FINISHED_STATE, "A");
     }
@@ -127,7 +129,7 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
     void cancelsNoOtherOrderThroughADuplicateThatIsAppliedAfterAClose() {
         startOutage();
         sendPendingRequest(Reuse.MISMATCHED_CANCEL);
-        assertNotices("37=3|151=190", "A");
+        assertNoNotices("A");
         cluster.gateways.forEach(gateway -> gateway.node.pause());
         cluster.matchers.forEach(matcher -> matcher.node.start());
         cluster.waitUntil("a leader", () -> cluster.findLeader().isPresent());
@@ -141,9 +143,10 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
 
     @Test
     void answersTheCancelsOfAClosedConnectionAsTheirNoticesSaid() {
+        assertResponse("D", "11=DAY" + BUY + "|38=200|40=2|44=4", "150=0");
         cancelDayOrder();
         cluster.matchers.forEach(matcher -> matcher.node.kill());
-        broker.sendMessage("F", "11=A|41=X" + BUY);
+        broker.sendMessage("F", "11=A|41=DAY" + BUY);
         broker.sendMessage("F", "11=LAST|41=A" + BUY);
         simulator.runFor(MILLISECOND_NS);
         broker.disconnect();

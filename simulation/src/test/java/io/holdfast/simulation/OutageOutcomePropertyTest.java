@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.protocol.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -28,6 +30,13 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
     private final Map<String, Use> uses = new HashMap<>();
     private final List<Runnable> checks = new ArrayList<>();
     private final StringBuilder transcript = new StringBuilder();
+
+    /** The ClOrdIDs that the gateway takes to be in use. */
+    private final Set<String> knownClOrdIds = new HashSet<>();
+
+    /** Those that this outage has used again, and those of the requests that have named one of them. */
+    private final Set<String> repeatedClOrdIds = new HashSet<>();
+
     private RandomGenerator random;
     private boolean isOutage;
     private boolean hasMissedClose;
@@ -47,7 +56,7 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
 
     @ParameterizedTest
     @MethodSource("createSeeds")
-    void leadsEveryClOrdIdToTheOrderOfItsLatestUse(long seed) {
+    void leadsEveryClOrdIdToTheOrderOfItsFirstUse(long seed) {
         random = new SplittableRandom(seed);
         startVenue(ClusterVersion.LATEST);
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -74,6 +83,8 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
             closeModelDay();
         }
         isOutage = random.nextInt(3) > 0;
+        repeatedClOrdIds.clear();
+        knownClOrdIds.retainAll(uses.keySet());
         hasMissedClose = isOutage && random.nextInt(3) == 0;
         transcript.append(isOutage ? "outage\n" : "no outage\n");
         if (isOutage) {
@@ -107,6 +118,9 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
         };
         if (previous.isReusable()) {
             uses.put(clOrdId, use);
+        }
+        if (!use.isReusable()) {
+            knownClOrdIds.add(clOrdId);
         }
     }
 
@@ -143,9 +157,13 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
         boolean isCancel = msgType.equals("F");
         String routingField = sendRequest(
                 msgType, "11=" + clOrdId + "|41=" + origClOrdId + BUY + (isCancel ? "" : "|38=20|40=2|44=4"));
+        boolean namesRepeatedClOrdId = repeatedClOrdIds.contains(origClOrdId);
+        if (namesRepeatedClOrdId || knownClOrdIds.contains(clOrdId)) {
+            repeatedClOrdIds.add(clOrdId);
+        }
         if (isOutage && !isCancel) {
             checks.add(() -> assertField(getOutcome(routingField), 380, "4"));
-            return new Use(target, true);
+            return new Use(target, false);
         }
         boolean isAccepted = isFree && target.isOpen;
         target.isOpen &= !(isAccepted && isCancel);
@@ -153,11 +171,11 @@ class OutageOutcomePropertyTest extends RestingOrderScenario {
             assertField(getOutcome(routingField), 35, isAccepted ? "8" : "9");
             assertField(getOutcome(routingField), 37, target.orderId);
         });
-        if (isOutage) {
+        if (isOutage && !namesRepeatedClOrdId) {
             checks.add(() -> assertField(broker.listMessages(routingField).getFirst(), 150, "6"));
         }
-        // The notice after a missed close is a known issue.
-        if (isOutage && !hasMissedClose) {
+        // After a missed close, the notice may show the last report of an order that the close has removed.
+        if (isOutage && !(hasMissedClose && target.equals(noOrder))) {
             checks.add(() -> assertField(broker.listMessages(routingField).getFirst(), 37, target.orderId));
         }
         return new Use(target, false);

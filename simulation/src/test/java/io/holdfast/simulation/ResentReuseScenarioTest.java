@@ -4,7 +4,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,8 +22,8 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"G, true, 37=1", "G, false, 37=1", "D, true, 37=NONE", "D, false, 37=NONE"})
-    void followsTheLatestUseIfTheMatchersHaveItsRefusal(String msgType, boolean resendsReuse, String expectedOrder) {
+    @CsvSource({"G, true", "G, false", "D, true", "D, false"})
+    void followsTheFirstUseIfTheMatchersHaveBothRefusals(String msgType, boolean resendsReuse) {
         startOutage();
         refuseReplace("K", "OTHER");
         refuseReuse(msgType);
@@ -36,7 +35,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         }
         fillGap(FIRST_USE_SEQ_NUM + (resendsReuse ? 2 : 1));
 
-        assertHeldCancelReaches(expectedOrder);
+        assertHeldCancelReaches("37=3");
     }
 
     @ParameterizedTest
@@ -77,7 +76,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
     }
 
     @Test
-    void followsTheLatestUseOnceItsRefusalIsReachableAgain() {
+    void followsTheFirstUseOnceBothRefusalsAreReachableAgain() {
         cutOffPrimary();
         refuseReplace("K", "OTHER");
         refuseReuse("G");
@@ -86,7 +85,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         endOutage();
         simulator.runFor(5 * SECOND_NS);
 
-        KnownIssue.expectFailure("41=OTHER", () -> assertResponse("F", "11=C|41=K" + BUY, "150=4|37=1"));
+        assertResponse("F", "11=C|41=K" + BUY, "150=4|37=3");
     }
 
     @ParameterizedTest
@@ -134,7 +133,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         resendReplaces(FIRST_USE, "11=L|41=OTHER" + TERMS, "11=K|41=L" + TERMS, "11=L|41=X" + TERMS);
 
         assertHeldCancelReaches("37=3");
-        KnownIssue.expectFailure("37=NONE", () -> assertLastMessage("11=K", "102=6|37=3"));
+        assertLastMessage("11=K", "102=6|37=3");
     }
 
     @ParameterizedTest
@@ -168,7 +167,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
 
         assertLastMessage("11=Z", "35=9|37=3|41=OTHER");
         assertResponse("H", "11=Z" + BUY, "150=I|37=3");
-        assertHeldCancelReaches("37=1");
+        assertHeldCancelReaches("37=3");
     }
 
     @Test
@@ -201,16 +200,11 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
     void resolvesAResentReplaceOnceItsPredecessorsRefusalIsReachableAgain() {
         refuseChainAndRestartPrimary(/* resendsLastReplace= */ true);
 
-        startOutage();
-        assertNotices("41=K", "K");
-        endOutage();
-        simulator.runFor(SECOND_NS);
-
-        KnownIssue.expectFailure("\"102=1\"", () -> assertLastMessage("11=CANCEL-K", "150=4|37=1"));
+        assertHeldCancelReaches("37=1");
     }
 
     @Test
-    void describesTheCanceledOrderInTheNoticeIfTheResentFirstUseNamedNoOrder() {
+    void cancelsNoOrderIfTheResentFirstUseNamedNoOrder() {
         cutOffPrimary();
         refuseReplace("K", "UNKNOWN");
         refuseReuse("G");
@@ -219,13 +213,7 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         endOutage();
         simulator.runFor(5 * SECOND_NS);
 
-        startOutage();
-        assertNotices("41=K", "K");
-        KnownIssue.expectFailure("37=NONE", () -> assertLastMessage("11=CANCEL-K", OPEN_STATE));
-        endOutage();
-        simulator.runFor(SECOND_NS);
-
-        assertLastMessage("11=CANCEL-K", "150=4|37=1");
+        assertHeldCancelReaches("37=NONE");
     }
 
     private static String formatReuse(String msgType) {

@@ -82,6 +82,15 @@ abstract class RestingOrderScenario {
         }
     }
 
+    /** Cancels each ClOrdID, whose order depends on a close that the gateway may have missed. */
+    final void assertNoNotices(String... origClOrdIds) {
+        for (String origClOrdId : origClOrdIds) {
+            broker.sendMessage("F", "11=CANCEL-%s|41=%<s".formatted(origClOrdId) + BUY);
+            simulator.runFor(2 * SECOND_NS);
+            assertThat(broker.listMessages("11=CANCEL-" + origClOrdId)).isEmpty();
+        }
+    }
+
     /** {@code fields} starts with the ClOrdID. */
     final void assertResponse(String msgType, String fields, String expectedFields) {
         broker.sendMessage(msgType, fields);

@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A notice and its outcome follow the latest use of a ClOrdID. */
+/** A notice and its outcome have the same order, also if a ClOrdID is used again. */
 class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     @BeforeEach
     void startVenue() {
@@ -23,34 +23,56 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
-    void leadsToNoOrderAfterARejectedOrderHasReusedARefusedClOrdId() {
+    void keepsARefusedClOrdIdAfterARejectedDuplicate() {
         startOutage();
         refuseReplace("K", "X");
         endOutage();
-        assertResponse("D", "11=K" + TERMS.replace("SYM0", "UNKNOWN"), "150=8");
+        assertResponse("D", "11=K" + TERMS.replace("SYM0", "UNKNOWN"), "150=8|103=6");
         startOutage();
 
-        assertCancelFindsNoOrder("K");
+        assertCancelReachesOrder("K");
     }
 
     @Test
-    void leadsToNoOrderAfterARefusedOrderHasReusedARefusedClOrdId() {
+    void keepsARefusedClOrdIdAfterARefusedDuplicate() {
         startOutage();
         refuseReplace("K", "X");
         broker.sendMessage("D", "11=K" + TERMS);
 
-        assertCancelFindsNoOrder("K");
+        assertCancelReachesOrder("K");
     }
 
     @Test
-    void revivesNoRefusalWhenACloseFreesItsReusedClOrdId() {
+    void keepsARefusedClOrdIdAcrossACloseWhileItsOrderLives() {
         startOutage();
         refuseReplace("K", "X");
         endOutage();
-        assertResponse("D", "11=K" + TERMS.replace("59=1", "59=0"), "150=0");
         closeDay();
 
-        assertResponse("F", "11=C|41=K" + BUY, "35=9|37=NONE");
+        assertResponse("D", "11=K" + TERMS, "150=8|103=6");
+        assertResponse("F", "11=C|41=K" + BUY, "150=4|37=1");
+    }
+
+    @Test
+    void leavesTheClOrdIdOfARefusedOrderFree() {
+        startOutage();
+        broker.sendMessage("D", "11=K" + TERMS);
+        simulator.runFor(2 * SECOND_NS);
+        assertLastMessage("35=j", "380=4|379=K");
+        endOutage();
+
+        assertResponse("D", "11=K" + TERMS, "150=0");
+    }
+
+    @Test
+    void usesUpNoClOrdIdOfTheNextDayForAReplaceOfAnExpiredOrder() {
+        assertResponse("D", "11=DAY" + TERMS.replace("59=1", "59=0"), "150=0");
+        cutOffPrimary();
+        refuseReplace("K", "DAY");
+        closeDay();
+        endOutage();
+
+        assertResponse("D", "11=K" + TERMS, "150=0");
     }
 
     @Test
@@ -128,8 +150,9 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         SimulatedOperator.commitCommand(
                 simulator, cluster.findLeader().orElseThrow(), new UnsafeBuffer(command.buffer(), 0, command.limit()));
         simulator.runFor(SECOND_NS);
+        assertResponse("D", "11=DAY" + TERMS.replace("59=1", "59=0"), "150=0");
         startOutage();
-        refuseReplace("SELL", "X");
+        refuseReplace("SELL", "DAY");
 
         assertNotices("37=2|14=30|151=0", "SELL");
     }
@@ -171,16 +194,27 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         cutOffPrimary();
         closeDay();
         refuseReplace("SELL", "X");
-        assertNotices("41=SELL", "SELL");
+        assertNoNotices("SELL");
         endOutage();
         simulator.runFor(SECOND_NS);
 
         assertLastMessage("11=CANCEL-SELL", "150=4|37=1");
-        KnownIssue.expectFailure(
-                "the notice",
-                () -> assertThat(broker.listMessages("150=6").getFirst())
-                        .as("the notice")
-                        .contains("|37=1|"));
+        startOutage();
+        assertResponse("F", "11=LAST|41=SELL" + BUY, "150=6|37=1");
+    }
+
+    @Test
+    void respondsToTheCancelOfADuplicateThatAMissedCloseWouldHaveAllowed() {
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+
+        broker.sendMessage("F", "11=C|41=SELL" + BUY);
+        simulator.runFor(2 * SECOND_NS);
+
+        KnownIssue.expectFailure("the notice", () -> assertNotice("C", "37=2"));
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=C", "35=9|37=2");
     }
 
     @Test
@@ -461,6 +495,13 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
             }
         }
         simulator.runFor(2 * SECOND_NS);
+    }
+
+    private void assertCancelReachesOrder(String origClOrdId) {
+        assertNotices(OPEN_STATE, origClOrdId);
+        endOutage();
+        simulator.runFor(SECOND_NS);
+        assertLastMessage("11=CANCEL-" + origClOrdId, "150=4|37=1");
     }
 
     private void assertCancelFindsNoOrder(String origClOrdId) {

@@ -76,6 +76,8 @@ final class RequestHandler {
         int firstUse = resolver.findFirstUse(request);
         if (request.isOvertaken && (firstUse != 0 || state.counters.getEndOfDayBarrier() > request.maxOrderId)) {
             commands.applyVersion2OvertakenRequest(request, firstUse == 0);
+        } else if (resolver.isResendOfRefusal(request, firstUse)) {
+            commands.refuseUpdate(request, clOrdIds.getOrder(firstUse), request.refusal);
         } else if (resolver.isDuplicate(request, firstUse)) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else if (request.type == RequestType.NEW_ORDER) {

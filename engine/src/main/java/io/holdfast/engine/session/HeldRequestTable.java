@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -166,7 +167,7 @@ public final class HeldRequestTable {
             boolean isApplied = ranges.isApplied(range, seqNum);
             numbering = ranges.getNumbering(range, rows.getValue(sessionId, RESET_EPOCH));
             maxOrderId = ranges.settleNumbers(sessionId, range, held.firstSeqNum(), seqNum);
-            if (isApplied) {
+            if (isApplied && !mayRefusalCorrectResend()) {
                 return SETTLED;
             }
         }
@@ -255,6 +256,11 @@ public final class HeldRequestTable {
 
     private boolean isVersion3Active() {
         return sessions.version.isAtLeast(ClusterVersion.V3);
+    }
+
+    /** The resend may have found no order, because it named an earlier refusal whose record was unreachable too. */
+    private boolean mayRefusalCorrectResend() {
+        return request.refusal() == Reason.BUSINESS_REJECTED && sessions.version.isAtLeast(ClusterVersion.V5);
     }
 
     private boolean dropsUnjournaledCopies() {

@@ -6,7 +6,9 @@ enum AliasType {
     NONE,
     /** The matchers have stored the ClOrdID, so another request with it is a duplicate. */
     COMMITTED,
-    /** Its request got a BusinessMessageReject, so the broker may use the ClOrdID again. */
+    /** Its replace got a BusinessMessageReject, which has used it up. The matchers may not know that yet. */
+    REFUSED,
+    /** The broker may use the ClOrdID again, as it may that of a new order with a BusinessMessageReject. */
     REUSABLE,
     PENDING_REPLACE,
     PENDING_CANCEL

@@ -6,12 +6,11 @@ final class KeyEntries {
     static final int TICK_BITS = 24;
 
     private static final int KEY = 0;
-    /** The tick of the last update, PENDING_REUSE_BIT, the AliasType and the record. */
+    /** The tick of the last update, the AliasType and the record. */
     private static final int VALUE = 1;
 
     private static final int TYPE_SHIFT = 32;
     private static final int TYPE_MASK = 0x7F;
-    private static final long PENDING_REUSE_BIT = 1L << 39;
     private static final int TICK_SHIFT = 20;
     private static final AliasType[] ALIAS_TYPES = AliasType.values();
 
@@ -41,23 +40,15 @@ final class KeyEntries {
         return ALIAS_TYPES[(int) (shard[slot + VALUE] >>> TYPE_SHIFT) & TYPE_MASK];
     }
 
-    /** If so, the entry's record is a redirect. See {@link OrderCache#addPendingReuse}. */
-    static boolean hasPendingReuse(long[] shard, int slot) {
-        return (shard[slot + VALUE] & PENDING_REUSE_BIT) != 0;
-    }
-
     /** A tick is about a millisecond. The age wraps after five hours. */
     static long getAgeTicks(long[] shard, int slot, long nowNs) {
         return ((nowNs >>> TICK_SHIFT) - (shard[slot + VALUE] >>> (Long.SIZE - TICK_BITS))) & ((1L << TICK_BITS) - 1);
     }
 
     @SuppressWarnings("EnumOrdinal") // The value never leaves this process.
-    static void writeEntry(
-            long[] shard, int slot, long key, AliasType type, int record, boolean hasPendingReuse, long nowNs) {
+    static void writeEntry(long[] shard, int slot, long key, AliasType type, int record, long nowNs) {
         shard[slot + KEY] = key;
-        shard[slot + VALUE] = (nowNs >>> TICK_SHIFT) << (Long.SIZE - TICK_BITS)
-                | (hasPendingReuse ? PENDING_REUSE_BIT : 0)
-                | (long) type.ordinal() << TYPE_SHIFT
-                | record;
+        shard[slot + VALUE] =
+                (nowNs >>> TICK_SHIFT) << (Long.SIZE - TICK_BITS) | (long) type.ordinal() << TYPE_SHIFT | record;
     }
 }

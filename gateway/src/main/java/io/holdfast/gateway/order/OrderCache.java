@@ -28,6 +28,8 @@ public final class OrderCache {
     /** The keys of the pending and refused requests from during a load, and of those that have named one of them since. */
     private final LongHashSet unverifiedKeys = new LongHashSet();
 
+    private final AmbiguousKeys ambiguousKeys = new AmbiguousKeys();
+
     /** Creates the cache of a firm's only session. */
     public OrderCache(OrderTable table) {
         this(table, () -> 0);
@@ -102,16 +104,8 @@ public final class OrderCache {
         }
     }
 
-    /**
-     * Takes note of a pending request whose ClOrdID {@code key} is in use. If the key passes to another order before {@link
-     * #removePendingReuse}, so do the aliases of the refused and pending requests that have named it since this call.
-     */
-    void addPendingReuse(long key, long nowNs) {
-        table.addPendingReuse(owner, key, nowNs);
-    }
-
-    void removePendingReuse(long key, long nowNs) {
-        table.removePendingReuse(owner, key, nowNs);
+    public AmbiguousKeys getAmbiguousKeys() {
+        return ambiguousKeys;
     }
 
     /** Tells whether the order of {@code key} has an alias. */

@@ -18,7 +18,7 @@ final class OrderRecords {
     private static final int AVERAGE_PRICE = 2;
 
     private static final int QUANTITIES = 3;
-    /** OPEN_BIT and LeavesQty, or finishTimeNs. The lowest byte is the OrdStatus. */
+    /** OPEN_BIT, SURVIVES_CLOSE_BIT and LeavesQty, or finishTimeNs. The lowest byte is the OrdStatus. */
     private static final int STATUS = 4;
 
     private static final int RECORD_LONGS = 5;
@@ -26,6 +26,7 @@ final class OrderRecords {
     private static final int NEXT_RECORD = ORDER_ID;
 
     private static final long OPEN_BIT = Long.MIN_VALUE;
+    private static final long SURVIVES_CLOSE_BIT = 1L << 62;
     private static final long ORD_STATUS_MASK = 0xFF;
     /** The STATUS of a redirect. */
     private static final long REDIRECT = ORD_STATUS_MASK;
@@ -138,13 +139,14 @@ final class OrderRecords {
         state.cumulativeQuantity = (int) getField(order, QUANTITIES);
         state.leavesQuantity = isOpen(order) ? (int) (status >>> Byte.SIZE) : 0;
         state.finishTimeNs = isOpen(order) ? 0 : getFinishTimeNs(order);
+        state.survivesClose = isOpen(order) && (status & SURVIVES_CLOSE_BIT) != 0;
         state.ordStatus = (byte) status;
     }
 
     void writeState(int order, OrderState state, boolean isFinished) {
         long progress = isFinished
                 ? Math.max(0, state.finishTimeNs + ORD_STATUS_MASK) & ~ORD_STATUS_MASK
-                : OPEN_BIT | (long) state.leavesQuantity << Byte.SIZE;
+                : OPEN_BIT | (state.survivesClose ? SURVIVES_CLOSE_BIT : 0) | (long) state.leavesQuantity << Byte.SIZE;
         setField(order, ORDER_ID, state.orderId);
         setField(order, AVERAGE_PRICE, state.orderId == 0 ? state.pendingSeqNum : state.averagePrice);
         setField(order, QUANTITIES, (long) state.orderQuantity << Integer.SIZE | state.cumulativeQuantity);

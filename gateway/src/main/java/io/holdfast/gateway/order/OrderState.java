@@ -9,6 +9,9 @@ public final class OrderState {
     public int leavesQuantity;
     public byte ordStatus;
 
+    /** Kept only while the order is open. */
+    boolean survivesClose;
+
     /** The log time of the report, which is kept once the order has finished: its ClOrdIDs belong to that trading day. */
     long finishTimeNs;
 

@@ -212,7 +212,7 @@ final class OrderStorage {
         long rank = switch (KeyEntries.getAliasType(shard, slot)) {
             case NONE -> OPEN_ORDER_RANK;
             case PENDING_CANCEL -> PENDING_CANCEL_RANK;
-            case COMMITTED, REUSABLE, PENDING_REPLACE -> OPEN_ALIAS_RANK;
+            case COMMITTED, REFUSED, REUSABLE, PENDING_REPLACE -> OPEN_ALIAS_RANK;
         };
         return rank << RANK_SHIFT | ((1L << TICK_BITS) - 1 - KeyEntries.getAgeTicks(shard, slot, nowNs)) << SLOT_BITS;
     }

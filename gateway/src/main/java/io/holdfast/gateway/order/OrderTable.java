@@ -120,11 +120,8 @@ public final class OrderTable {
         storage.reserveEntry(toStoredKey(owner, key), nowNs);
         int order = getOrderHandle(owner, targetKey);
         if (order != NO_RECORD) {
-            int record = isOrderIdKey(targetKey) ? order : getSelectedRecord();
-            // A matcher has decided the order of an accepted or committed ClOrdID, so no pending reuse can change it.
-            boolean isDecided = type == AliasType.NONE || type == AliasType.COMMITTED;
             selectOrder(owner, key);
-            linkSelectedKey(owner, type, isDecided ? records.resolveOrder(record) : record, nowNs);
+            linkSelectedKey(owner, type, order, nowNs);
         }
     }
 
@@ -134,40 +131,15 @@ public final class OrderTable {
         }
     }
 
-    void addPendingReuse(OrderOwner owner, long key, long nowNs) {
-        if (selectOrderForUpdate(owner, key, nowNs) != NO_RECORD && !hasSelectedPendingReuse()) {
-            int redirect = records.addRecord(owner.id);
-            records.redirectRecord(redirect, getSelectedRecord());
-            writeSelectedEntry(getSelectedType(), redirect, true, nowNs);
-        }
-    }
-
-    void removePendingReuse(OrderOwner owner, long key, long nowNs) {
-        int order = selectOrder(owner, key);
-        if (hasSelectedPendingReuse()) {
-            writeSelectedEntry(getSelectedType(), order, false, nowNs);
-        }
-    }
-
-    private void linkSelectedKey(OrderOwner owner, AliasType type, int record, long nowNs) {
-        int oldRecord = getSelectedRecord();
-        int oldOrder = records.resolveOrder(oldRecord);
-        int order = records.resolveOrder(record);
-        boolean hasPendingReuse = hasSelectedPendingReuse();
-        if (oldOrder == order) {
-            writeSelectedEntry(type, hasPendingReuse ? oldRecord : record, hasPendingReuse, nowNs);
-            return;
-        }
+    private void linkSelectedKey(OrderOwner owner, AliasType type, int order, long nowNs) {
+        int oldOrder = records.resolveOrder(getSelectedRecord());
         // A report and a page of the Logon's load may each have added the order, under different ClOrdIDs.
         boolean isSameOrder = hasOrderId(oldOrder, records.getOrderId(order));
-        if (isSameOrder || isSelectedKeyPendingOrder(oldOrder)) {
+        if (oldOrder != order && (isSameOrder || isSelectedKeyPendingOrder(oldOrder))) {
             changeOpenOrderCount(owner, records.isOpen(oldOrder) ? -1 : 0);
             records.redirectRecord(oldOrder, isSameOrder ? order : NO_RECORD);
         }
-        if (hasPendingReuse) {
-            records.redirectRecord(oldRecord, order);
-        }
-        writeSelectedEntry(type, record, false, nowNs);
+        writeSelectedEntry(type, order, nowNs);
     }
 
     /** Tells whether the selected key is the ClOrdID of {@code order}, which awaits its acknowledgement. */
@@ -207,17 +179,13 @@ public final class OrderTable {
         return KeyEntries.getAliasType(selectedShard, selectedSlot);
     }
 
-    private boolean hasSelectedPendingReuse() {
-        return KeyEntries.hasPendingReuse(selectedShard, selectedSlot);
-    }
-
-    private void writeSelectedEntry(AliasType type, int record, boolean hasPendingReuse, long nowNs) {
+    private void writeSelectedEntry(AliasType type, int record, long nowNs) {
         if (KeyEntries.getKey(selectedShard, selectedSlot) == 0) {
             storage.onEntryAdded(selectedKey);
         }
         records.addReference(record);
         records.removeReference(getSelectedRecord());
-        KeyEntries.writeEntry(selectedShard, selectedSlot, selectedKey, type, record, hasPendingReuse, nowNs);
+        KeyEntries.writeEntry(selectedShard, selectedSlot, selectedKey, type, record, nowNs);
     }
 
     /** Returns a key that can be looked up and be the target of an alias. It is even, unlike that of a ClOrdID. */

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
@@ -82,13 +83,13 @@ public final class OrderTracker {
     public boolean loadOrder(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         long key = readListedKey(cache, report);
-        if (!cache.containsOrder(key)) {
+        if (report.orderId() == 0 ? !findCurrentOrder(cache, key) : !cache.containsOrder(key)) {
             readState(report);
             // A listed order has the time of the replica's own clock.
             state.finishTimeNs = Math.max(state.finishTimeNs, reportedDayStartNs.getAsLong());
             cache.putOrder(key, state, state.leavesQuantity == 0, nowNs);
         }
-        addListedAlias(cache, key, report, nowNs);
+        tryAddListedAlias(cache, key, report, nowNs);
         return report.leavesQuantity() == 0;
     }
 
@@ -113,25 +114,35 @@ public final class OrderTracker {
     }
 
     /**
-     * Like {@link #loadOrder}, but adds no order, because the replica may be ahead of the reports sent. Returns false if a refused
-     * ClOrdID must be loaded again after those reports.
+     * Like {@link #loadOrder}, but adds no order, because the replica may be ahead of the reports sent. Returns false if
+     * {@code cache} lacks the order of an alias.
      */
     public boolean tryLoadAlias(OrderCache cache, DirectBuffer buffer, int offset, long nowNs) {
         ReportDecoder report = openOrder.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        long key = readKey(cache, report);
-        addListedAlias(cache, key, report, nowNs);
-        return report.reason() != Reason.EXPIRED
-                || report.leavesQuantity() == 0
-                || cache.containsOrder(key)
-                || cache.hasDroppedOrders();
+        if (report.orderId() == 0) {
+            // A ClOrdID without an order has no state that could be ahead.
+            loadOrder(cache, buffer, offset, nowNs);
+            return true;
+        }
+        return tryAddListedAlias(cache, readKey(cache, report), report, nowNs)
+                || cache.hasDroppedOrders()
+                || (report.leavesQuantity() == 0 && hasEvictedTodaysOrders(cache));
     }
 
-    private void addListedAlias(OrderCache cache, long key, ReportDecoder report, long nowNs) {
-        long aliasKey = report.origClOrdIdLength() == 0 ? 0 : readListedKey(cache, report);
-        if (aliasKey != 0 && !findCurrentOrder(cache, aliasKey) && leadsToOrder(cache, key, report.orderId())) {
+    private boolean tryAddListedAlias(OrderCache cache, long key, ReportDecoder report, long nowNs) {
+        if (report.origClOrdIdLength() == 0) {
+            return true;
+        }
+        long aliasKey = readListedKey(cache, report);
+        if (!leadsToOrder(cache, key, report.orderId())) {
+            return false;
+        }
+        // The late record of a refusal can give an order to a ClOrdID that had none.
+        if (!findCurrentOrder(cache, aliasKey) || (report.orderId() != 0 && !isAcceptedOrPending())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }
+        return true;
     }
 
     /** Tells whether the other ClOrdID of the last {@link #loadOrder} belongs to an order whose end is not reported yet. */
@@ -143,10 +154,11 @@ public final class OrderTracker {
     }
 
     /**
-     * Takes note of a request that is refused without a stored report. Its ClOrdID leads to the order that it names or to
-     * none, whatever an earlier refusal said. Returns false if it is a duplicate.
+     * Takes note of a request that is refused without a stored report. Its ClOrdID leads to the order that it names, or to
+     * none. Returns false if it is a duplicate.
      */
-    public boolean trackRefusedRequest(OrderCache cache, OrderRequestDecoder request, long nowNs) {
+    public boolean trackRefusedRequest(
+            OrderCache cache, OrderRequestDecoder request, boolean usesUpClOrdId, long nowNs) {
         request.sbeRewind().wrapClOrdId(clOrdId);
         request.wrapOrigClOrdId(origClOrdId);
         long key = computeKey(cache, clOrdId);
@@ -156,13 +168,40 @@ public final class OrderTracker {
         if (mayBeMissing(cache, key)) {
             return true;
         }
-        if (request.requestType() == RequestType.REPLACE || request.requestType() == RequestType.CANCEL) {
-            linkKey(cache, key, AliasType.REUSABLE, request, nowNs);
-        } else {
+        AliasType type = usesUpClOrdId ? AliasType.REFUSED : AliasType.REUSABLE;
+        if (!isAmendment(request) || !tryLinkKey(cache, key, type, request, nowNs)) {
             putKeyWithoutOrder(cache, key, request, nowNs);
-            cache.addAlias(key, AliasType.REUSABLE, key, nowNs);
+            cache.addAlias(key, type, key, nowNs);
         }
         return true;
+    }
+
+    /**
+     * Adds the ClOrdID of {@code request} to the {@link AmbiguousKeys} if it belongs there, and tells whether it does. It must
+     * precede the tracking of the request, and rewinds it.
+     *
+     * @param isTransmitted whether a matcher may have seen the request
+     */
+    public boolean trackAmbiguity(OrderCache cache, OrderRequestDecoder request, boolean isTransmitted) {
+        long targetKey = computeNoticeKey(cache, request);
+        long key = computeKey(cache, clOrdId);
+        boolean isAmbiguous = namesAmbiguousKey(cache, request);
+        if (!Messages.isQuery(request.requestType()) && isInUse(cache, key)) {
+            boolean isFreedByClose = !state.survivesClose;
+            boolean mayHaveLiveOrder = isAmendment(request)
+                    ? isAmbiguous || (isOrderOpen(cache, targetKey) && (state.survivesClose || state.orderId == 0))
+                    : request.requestType() == RequestType.NEW_ORDER && isTransmitted;
+            isAmbiguous = isFreedByClose && mayHaveLiveOrder;
+        }
+        if (isAmbiguous) {
+            cache.getAmbiguousKeys().addKey(key);
+        }
+        return isAmbiguous;
+    }
+
+    /** Tells whether {@code request} is a cancel or replace whose order depends on a close that the gateway may have missed. */
+    public boolean namesAmbiguousKey(OrderCache cache, OrderRequestDecoder request) {
+        return isAmendment(request) && cache.getAmbiguousKeys().containsKey(computeNoticeKey(cache, request));
     }
 
     /** Tells whether an earlier request has had the ClOrdID of {@code request}, and no reported close has freed it. */
@@ -192,15 +231,17 @@ public final class OrderTracker {
         return cache.hasTableEvictedOrdersSince(dayStartNs.getAsLong());
     }
 
+    public long getReportedDayStartNs() {
+        return reportedDayStartNs.getAsLong();
+    }
+
     public boolean isOrderOpen(OrderCache cache, long key) {
         return cache.findOrder(key, state) && state.leavesQuantity > 0;
     }
 
-    /** Returns the OrderID that the request leads to, or 0 for a pending or unknown order. */
+    /** Returns the OrderID that a cancel or replace leads to, or 0 for a pending or unknown order. */
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
-        request.sbeRewind().skipClOrdId();
-        request.wrapOrigClOrdId(origClOrdId);
-        return findCurrentOrder(cache, computeTargetKey(cache, request)) ? state.orderId : 0;
+        return isAmendment(request) && findCurrentOrder(cache, computeNoticeKey(cache, request)) ? state.orderId : 0;
     }
 
     /**
@@ -304,7 +345,7 @@ public final class OrderTracker {
             return;
         }
         long origKey = computeTargetKey(cache, request);
-        boolean known = !isNew && findCurrentOrder(cache, origKey) && (state.orderId != 0 || state.leavesQuantity > 0);
+        boolean known = !isNew && findCurrentOrder(cache, origKey) && isAcceptedOrPending();
         if (!known) {
             setUnreportedState(request);
         }
@@ -340,7 +381,6 @@ public final class OrderTracker {
         } else if (isPending(cache, key)) {
             cache.removeKey(key, nowNs);
         }
-        cache.removePendingReuse(key, nowNs);
     }
 
     /** The ClOrdID {@code key} leads to the order of {@code reject}, whose next field is its last accepted ClOrdID. */
@@ -359,8 +399,6 @@ public final class OrderTracker {
         long key = computeKey(cache, clOrdId);
         // A resend may have had its outcome on an earlier day.
         if (request.possDup() == Flag.TRUE ? cache.containsOrder(key) : isInUse(cache, key)) {
-            // It is a duplicate, unless a close that this gateway has not seen precedes it in the log.
-            cache.addPendingReuse(key, nowNs);
             return;
         }
         if (mayBeMissing(cache, key)) {
@@ -372,8 +410,8 @@ public final class OrderTracker {
                 cache.onKeyAssumed(key, /* targetKey= */ 0);
                 cache.putOrder(key, state, false, nowNs);
             }
-            case REPLACE -> linkKey(cache, key, AliasType.PENDING_REPLACE, request, nowNs);
-            case CANCEL -> linkKey(cache, key, AliasType.PENDING_CANCEL, request, nowNs);
+            case REPLACE -> tryLinkKey(cache, key, AliasType.PENDING_REPLACE, request, nowNs);
+            case CANCEL -> tryLinkKey(cache, key, AliasType.PENDING_CANCEL, request, nowNs);
             case MASS_CANCEL -> putKeyWithoutOrder(cache, key, request, nowNs);
             default -> {
                 // A query takes no ClOrdID.
@@ -390,18 +428,20 @@ public final class OrderTracker {
         cache.putOrder(key, state, true, nowNs);
     }
 
-    /** Makes {@code key} lead to the order that {@code request} names, or to none. */
-    private void linkKey(OrderCache cache, long key, AliasType type, OrderRequestDecoder request, long nowNs) {
+    /** Makes {@code key} lead to the order that {@code request} names, or to none. Returns false if there certainly is none. */
+    private boolean tryLinkKey(OrderCache cache, long key, AliasType type, OrderRequestDecoder request, long nowNs) {
         long targetKey = computeTargetKey(cache, request);
         if (findCurrentOrder(cache, targetKey)) {
             cache.onKeyAssumed(key, targetKey);
             cache.addAlias(key, type, targetKey, nowNs);
-        } else {
-            cache.removeKey(key, nowNs);
-            if (mayLackClOrdIds(cache) || cache.mayBeMissing(targetKey)) {
-                cache.addMissingKey(key);
-            }
+            return true;
         }
+        cache.removeKey(key, nowNs);
+        boolean mayLackTarget = mayLackClOrdIds(cache) || cache.mayBeMissing(targetKey);
+        if (mayLackTarget) {
+            cache.addMissingKey(key);
+        }
+        return mayLackTarget;
     }
 
     /** A request with such a ClOrdID may be a duplicate, so it must not make the ClOrdID lead to its own order. */
@@ -410,7 +450,18 @@ public final class OrderTracker {
     }
 
     private boolean isPendingOrRefused(OrderCache cache, long key) {
-        return cache.containsOrder(key) && (isPending(cache, key) || cache.getAliasType(key) == AliasType.REUSABLE);
+        AliasType type = cache.getAliasType(key);
+        return cache.containsOrder(key)
+                && (isPending(cache, key) || type == AliasType.REFUSED || type == AliasType.REUSABLE);
+    }
+
+    /** Tells whether {@link #state} is that of an order, and not of a rejected one or of a ClOrdID without one. */
+    private boolean isAcceptedOrPending() {
+        return state.orderId != 0 || state.leavesQuantity > 0;
+    }
+
+    private static boolean isAmendment(OrderRequestDecoder request) {
+        return request.requestType() == RequestType.CANCEL || request.requestType() == RequestType.REPLACE;
     }
 
     /** Fills {@link #state} and returns true, unless the order is unknown or a reported close has removed it. */
@@ -439,7 +490,7 @@ public final class OrderTracker {
         return switch (cache.getAliasType(key)) {
             case NONE -> cache.findOrder(key, state) && state.ordStatus == PENDING_NEW;
             case PENDING_REPLACE, PENDING_CANCEL -> true;
-            case COMMITTED, REUSABLE -> false;
+            case COMMITTED, REFUSED, REUSABLE -> false;
         };
     }
 
@@ -450,6 +501,7 @@ public final class OrderTracker {
         state.cumulativeQuantity = 0;
         state.leavesQuantity = request.requestType() == RequestType.NEW_ORDER ? state.orderQuantity : 0;
         state.ordStatus = PENDING_NEW;
+        state.survivesClose = false;
         state.finishTimeNs = 0;
         state.pendingSeqNum = request.inboundSeqNum();
     }
@@ -472,6 +524,7 @@ public final class OrderTracker {
         state.cumulativeQuantity = report.cumulativeQuantity();
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
+        state.survivesClose = report.timeInForceRaw() == TimeInForce.GOOD_TILL_CANCEL.value();
         // An expiry is reported after the close of its day.
         state.finishTimeNs =
                 report.ordStatus() == STATUS_EXPIRED ? 0 : shiftReportTime.applyAsLong(report.transactTimeNs());

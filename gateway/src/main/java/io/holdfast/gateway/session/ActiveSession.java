@@ -379,7 +379,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         orders.loadOlderOrders();
         if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
-            orders.reloadIfNeeded();
+            orders.reloadIfNeeded(outbound.getReportIndex());
         }
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
             scheduler.scheduleWork(this);

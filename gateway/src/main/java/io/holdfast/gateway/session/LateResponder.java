@@ -85,6 +85,7 @@ final class LateResponder {
             wrapHead(queue, orders);
             long backlogBytes = records.getUncommittedBytes();
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
+                orders.trackAmbiguity(request, /* isTransmitted= */ true, outbound.getNextSeqNum());
                 removeUnreportedHead(flow, orders);
             } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
                 return;
@@ -92,20 +93,23 @@ final class LateResponder {
                 holdRefusal(orders, outbound, isConnected);
                 flow.removeHead();
             } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
-                if (request.requestType() == RequestType.REPLACE || mayReuseRefusedClOrdId(orders, outbound)) {
+                if (request.requestType() == RequestType.REPLACE) {
                     holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER
                         && (orders.mayLackClOrdIds(outbound.getReportIndex())
-                                || orderTracker.isTableEvicting(orders.getCache()))) {
+                                || orderTracker.isTableEvicting(orders.getCache()))
+                        && !orderTracker.hasKnownClOrdId(orders.getCache(), request)) {
                     // A cancel that names an unknown ClOrdID would get no notice.
-                    orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
+                    orderTracker.trackRefusedRequest(
+                            orders.getCache(), request, /* usesUpClOrdId= */ false, clock.getNowNs());
                 }
                 sendResponse(flow, outbound, rejects.getBuffer(), encodeLateReject(queue.getHeadRequestNumber() != 0));
             } else {
+                orders.trackAmbiguity(request, queue.getHeadRequestNumber() != 0, outbound.getNextSeqNum());
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel() || !flow.isHeadCommitted()) {
-                    holdRequest(queue.getHeadRequestNumber(), noticeLength, outbound, isConnected);
+                    holdRequest(queue.getHeadRequestNumber(), noticeLength, orders, outbound, isConnected);
                 }
                 sendResponse(flow, outbound, notice, noticeLength);
             }
@@ -191,7 +195,12 @@ final class LateResponder {
     }
 
     /** Makes the outcome that the request's notice promises independent of this process. */
-    private void holdRequest(long requestNumber, int noticeLength, OutboundSequence outbound, boolean isConnected) {
+    private void holdRequest(
+            long requestNumber,
+            int noticeLength,
+            ReportedOrders orders,
+            OutboundSequence outbound,
+            boolean isConnected) {
         if (requestNumber != 0) {
             // Another node may commit this copy before the gateway transmits the original again.
             requestEditor.wrap(requestBytes, HEADER_LENGTH).receipt(Receipt.markResubmitted(request.receipt()));
@@ -208,7 +217,7 @@ final class LateResponder {
             return;
         }
         long orderId = noticeLength == 0
-                ? 0
+                ? orders.findOrderIdBeforeClose(request, outbound.getReportIndex())
                 : noticeDecoder.wrapAndApplyHeader(notice, 0, headerDecoder).orderId();
         copySender.holdRequest(
                 heldBytes, encodeHeldRequest(orderId, /* isClOrdIdInUse= */ false, outbound), clock.getNowNs());
@@ -219,13 +228,8 @@ final class LateResponder {
                 && (request.side() == MarketStatus.SUBSCRIBE || request.side() == MarketStatus.UNSUBSCRIBE);
     }
 
-    /** Tells whether the request is a new order whose ClOrdID may lead to the order of a refused replace. */
-    private boolean mayReuseRefusedClOrdId(ReportedOrders orders, OutboundSequence outbound) {
-        return request.requestType() == RequestType.NEW_ORDER
-                && isVersion4Active()
-                && (orderTracker.hasKnownClOrdId(orders.getCache(), request)
-                        || orderTracker.hasMissingClOrdId(orders.getCache(), request)
-                        || !orders.hasAllOpenOrders(outbound.getReportIndex()));
+    private boolean doesRefusalUseUpClOrdId() {
+        return client.getActiveVersion() >= ClusterVersion.V5;
     }
 
     private boolean isVersion4Active() {
@@ -234,7 +238,9 @@ final class LateResponder {
 
     /** Tells the matchers where the request's ClOrdID leads. It precedes the reject's record, so it is durable before the reject. */
     private void holdRefusal(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
-        boolean isInUse = !orderTracker.trackRefusedRequest(orders.getCache(), request, clock.getNowNs());
+        orders.trackAmbiguity(request, /* isTransmitted= */ false, outbound.getNextSeqNum());
+        boolean isInUse = !orderTracker.trackRefusedRequest(
+                orders.getCache(), request, doesRefusalUseUpClOrdId(), clock.getNowNs());
         if (isInUse && !isVersion4Active()) {
             return;
         }

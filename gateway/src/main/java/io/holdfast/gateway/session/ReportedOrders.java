@@ -69,7 +69,14 @@ final class ReportedOrders implements Fetch {
 
     private boolean loadsOnlyAliases;
 
-    private long lastRefusalSeqNum;
+    /** The MsgSeqNum of the first message after the last request that a reload must show. */
+    private long awaitedSeqNum;
+
+    /** The start of the day at the first refusal since there last was a leader. */
+    private long refusalDayStartNs = Long.MAX_VALUE;
+
+    /** The last report that was sent before the reload began. */
+    private long reloadReportIndex;
 
     /** A replica has every refusal from before the reload once the session's records have reached this number. */
     private long minNextSeqNum;
@@ -120,8 +127,17 @@ final class ReportedOrders implements Fetch {
 
     /** {@code seqNum} is that of the reject. Only the matchers know whether a close has freed a ClOrdID that is in use here. */
     void onRefusalHeld(long seqNum, boolean isClOrdIdInUse) {
-        lastRefusalSeqNum = seqNum;
+        awaitedSeqNum = seqNum;
         needsReload |= isClOrdIdInUse;
+        refusalDayStartNs = Math.min(refusalDayStartNs, orderTracker.getReportedDayStartNs());
+    }
+
+    /** See {@link OrderTracker#trackAmbiguity}. {@code nextSeqNum} is the session's next outbound MsgSeqNum. */
+    void trackAmbiguity(OrderRequestDecoder request, boolean isTransmitted, long nextSeqNum) {
+        if (orderTracker.trackAmbiguity(cache, request, isTransmitted)) {
+            awaitedSeqNum = nextSeqNum;
+            needsReload = true;
+        }
     }
 
     void requestReload() {
@@ -129,7 +145,11 @@ final class ReportedOrders implements Fetch {
     }
 
     /** Adds the ClOrdIDs that the cache lacks. Requires a leader, and cluster version 4. */
-    void reloadIfNeeded() {
+    void reloadIfNeeded(long sentReportIndex) {
+        cache.getAmbiguousKeys().onReportsSent(sentReportIndex);
+        // After a missed close, the cache has dated the refusals without an order by the wrong day.
+        needsReload |= refusalDayStartNs < orderTracker.getReportedDayStartNs();
+        refusalDayStartNs = Long.MAX_VALUE;
         if (needsReload
                 && complete
                 && cursor == 0
@@ -139,7 +159,8 @@ final class ReportedOrders implements Fetch {
             isReloading = true;
             loadsOnlyAliases = !lacksFinishedOrders;
             lacksFinishedOrders = false;
-            minNextSeqNum = lastRefusalSeqNum + 1;
+            minNextSeqNum = awaitedSeqNum + 1;
+            reloadReportIndex = sentReportIndex;
             loadStartNs = clock.getNowNs();
             fetches.schedule(this);
         }
@@ -157,6 +178,17 @@ final class ReportedOrders implements Fetch {
 
     /** Tells whether the cache certainly has the order of {@code request} as of the report {@code sentReportIndex}, or none exists. */
     boolean canDescribeOrder(OrderRequestDecoder request, long sentReportIndex) {
+        return hasLoadedOrder(request, sentReportIndex) && !orderTracker.namesAmbiguousKey(cache, request);
+    }
+
+    /** If {@code request} names an ambiguous ClOrdID, returns the OrderID that it leads to without a close. Otherwise returns 0. */
+    long findOrderIdBeforeClose(OrderRequestDecoder request, long sentReportIndex) {
+        return orderTracker.namesAmbiguousKey(cache, request) && hasLoadedOrder(request, sentReportIndex)
+                ? orderTracker.findOrderId(cache, request)
+                : 0;
+    }
+
+    private boolean hasLoadedOrder(OrderRequestDecoder request, long sentReportIndex) {
         return !orderTracker.mayLackOrder(cache, request, mayLackClOrdIds(sentReportIndex))
                 && !orderTracker.mayFollowDuplicate(cache, request)
                 && !(sentReportIndex < lastReportIndex && orderTracker.mayNameChangedOrder(cache, request));
@@ -190,7 +222,8 @@ final class ReportedOrders implements Fetch {
     }
 
     boolean mayLeadToOpenOrder(long key) {
-        return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key));
+        return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key))
+                || cache.getAmbiguousKeys().containsKey(key);
     }
 
     OrderCache getCache() {
@@ -276,7 +309,8 @@ final class ReportedOrders implements Fetch {
         for (; position < limit; position += LENGTH_PREFIX_SIZE + buffer.getInt(position)) {
             if (loadsOnlyAliases) {
                 needsReload |=
-                        !orderTracker.tryLoadAlias(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs());
+                        !orderTracker.tryLoadAlias(cache, buffer, position + LENGTH_PREFIX_SIZE, clock.getNowNs())
+                                && reply.lastReportIndex() > reloadReportIndex;
             } else if (complete && orderTracker.hasEvictedTodaysOrders(cache)) {
                 orderTracker.loadMissingKeys(cache, buffer, position + LENGTH_PREFIX_SIZE);
             } else {
@@ -293,6 +327,9 @@ final class ReportedOrders implements Fetch {
         }
         cache.setLoading(cursor != 0 && !loadsOnlyAliases);
         hasOlderOrders = complete && cursor != 0 && !(loadsOnlyAliases && orderTracker.hasEvictedTodaysOrders(cache));
+        if (isReloading && cursor == 0 && !needsReload) {
+            cache.getAmbiguousKeys().onReloadCompleted(reply.lastReportIndex());
+        }
         isReloading &= hasOlderOrders;
 
         lacksFinishedOrders |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;

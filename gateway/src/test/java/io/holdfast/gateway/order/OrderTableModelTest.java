@@ -29,7 +29,7 @@ class OrderTableModelTest {
 
     private record Alias(long orderId, AliasType type) {}
 
-    private record KeyEntry(AliasType type, int record, boolean hasPendingReuse, long ageTicks) {}
+    private record KeyEntry(AliasType type, int record, long ageTicks) {}
 
     private final SplittableRandom random;
     private final OrderTable table = new OrderTable(1, 4 << 20);
@@ -103,17 +103,13 @@ class OrderTableModelTest {
             while (expected.size() < slotCount - 1) {
                 long key = keys[random.nextInt(keys.length)];
                 KeyEntry entry = new KeyEntry(
-                        drawAliasType(),
-                        random.nextInt(Integer.MAX_VALUE),
-                        random.nextBoolean(),
-                        random.nextInt(1 << KeyEntries.TICK_BITS));
+                        drawAliasType(), random.nextInt(Integer.MAX_VALUE), random.nextInt(1 << KeyEntries.TICK_BITS));
                 KeyEntries.writeEntry(
                         shard,
                         KeyEntries.findSlot(shard, key),
                         key,
                         entry.type,
                         entry.record,
-                        entry.hasPendingReuse,
                         nowNs - entry.ageTicks * TICK_NS);
                 expected.put(key, entry);
             }
@@ -122,7 +118,6 @@ class OrderTableModelTest {
                 KeyEntry actual = new KeyEntry(
                         KeyEntries.getAliasType(shard, slot),
                         KeyEntries.getRecord(shard, slot),
-                        KeyEntries.hasPendingReuse(shard, slot),
                         KeyEntries.getAgeTicks(shard, slot, nowNs));
                 assertThat(KeyEntries.getKey(shard, slot) == 0 ? null : actual).isEqualTo(expected.get(key));
             }
@@ -180,7 +175,7 @@ class OrderTableModelTest {
 
         private void changeOpenOrder(long key, Alias alias) {
             // Any update may evict an alias first, so only an accepted ClOrdID changes its order.
-            switch (random.nextInt(alias.type == AliasType.NONE ? 0 : 2, 6)) {
+            switch (random.nextInt(alias.type == AliasType.NONE ? 0 : 2, 5)) {
                 case 0, 1 -> putOrder(key, alias.orderId, random.nextInt(4) > 0);
                 case 2, 3 -> {
                     long aliasKey = addKey();
@@ -188,9 +183,7 @@ class OrderTableModelTest {
                     long targetKey = alias.type == AliasType.NONE ? key : OrderTable.toOrderIdKey(alias.orderId);
                     table.putAlias(owner, aliasKey, aliases.get(aliasKey).type, targetKey, nowNs);
                 }
-                case 4 -> table.addPendingReuse(owner, key, nowNs);
                 default -> {
-                    table.removePendingReuse(owner, key, nowNs);
                     if (alias.type != AliasType.NONE) {
                         table.removeKey(owner, key, nowNs);
                         aliases.remove(key);

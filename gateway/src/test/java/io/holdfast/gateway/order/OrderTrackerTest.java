@@ -57,7 +57,8 @@ class OrderTrackerTest {
         finished.finishTimeNs = MINUTE_NS;
         assertThat(todaysTracker.isTableEvicting(quietCache)).isFalse();
 
-        todaysTracker.trackRefusedRequest(quietCache, createRequest(RequestType.NEW_ORDER, "X", "", 40), 0);
+        todaysTracker.trackRefusedRequest(
+                quietCache, createRequest(RequestType.NEW_ORDER, "X", "", 40), /* usesUpClOrdId= */ false, 0);
         new SplittableRandom(1).longs(100_000).forEach(key -> busyCache.putOrder(key | 1, finished, true, 0));
 
         assertThat(todaysTracker.isTableEvicting(quietCache)).isTrue();
@@ -88,7 +89,8 @@ class OrderTrackerTest {
     @Test
     void lacksTheOrderOfAReplaceThatWasRefusedBeforeItsOrderWasLoaded() {
         cache.setLoading(true);
-        tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, "K", "X", 1), 0);
+        tracker.trackRefusedRequest(
+                cache, createRequest(RequestType.REPLACE, "K", "X", 1), /* usesUpClOrdId= */ true, 0);
         cache.setLoading(false);
 
         assertThat(tracker.mayLackOrder(cache, createRequest(RequestType.CANCEL, "C", "K", 0), false))
@@ -102,7 +104,8 @@ class OrderTrackerTest {
     void distrustsARefusedReplaceIfTheLoadThenListsItsClOrdId(String listedClOrdId, boolean isDuplicate) {
         cache.setLoading(true);
         tracker.loadOrder(cache, ScriptedMatcher.encodeReport(1, "X", _ -> {}), 0, 0);
-        tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, "K", "X", 1), 0);
+        tracker.trackRefusedRequest(
+                cache, createRequest(RequestType.REPLACE, "K", "X", 1), /* usesUpClOrdId= */ true, 0);
         tracker.loadOrder(cache, ScriptedMatcher.encodeReport(2, listedClOrdId, report -> report.orderId(2)), 0, 0);
         cache.setLoading(false);
 
@@ -115,7 +118,8 @@ class OrderTrackerTest {
         int linkedCount = 0;
         for (int index = 0; index < 500; index++) {
             String clOrdId = clOrdIdPrefix + index;
-            tracker.trackRefusedRequest(cache, createRequest(RequestType.REPLACE, clOrdId, "X", 1), 0);
+            tracker.trackRefusedRequest(
+                    cache, createRequest(RequestType.REPLACE, clOrdId, "X", 1), /* usesUpClOrdId= */ true, 0);
             long key = cache.computeKey(
                     new UnsafeBuffer(clOrdId.getBytes(StandardCharsets.US_ASCII)), 0, clOrdId.length());
             linkedCount += tracker.isOrderOpen(cache, key) ? 1 : 0;

@@ -120,7 +120,7 @@ final class MessageEncoder {
         if (request.hasFlag(Event.POSS_RESEND)) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
-        if (request.reusesClOrdId()) {
+        if (request.reusesClOrdId() || request.getLink() != 0) {
             // The answer returns it in TargetSubID(57), which tells the two requests with this ClOrdID apart.
             clOrdIdFormat.putId(writer, Tags.SENDER_SUB_ID, request.getIndex());
         }

@@ -123,7 +123,7 @@ final class CheckedSession {
                 }
             }
         }
-        requestChecker.checkCompleteness();
+        requestChecker.checkCompleteness(chains::mayNameAmbiguousClOrdId);
         orderChecker.checkOpenOrders(openOrders::add);
     }
 

@@ -4,6 +4,7 @@ import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -87,8 +88,66 @@ final class ClOrdIdChains {
         return order == null || (!order.isOpen() && mayCloseDaySince(order.lastRequestIndex));
     }
 
-    boolean mayBeReused(int clOrdId) {
-        return mayBeForgotten(orders[clOrdId]);
+    /** Returns whether the request at {@code reuseIndex} may have been no duplicate when the venue wrote {@code report}. */
+    boolean mayBeReused(int clOrdId, int reuseIndex, Event report) {
+        if (!hasBusinessReject(clOrdId, EventType.REPLACE)) {
+            return mayBeForgotten(orders[clOrdId]);
+        }
+        OrderState order =
+                mustRequestLeadToOrder(clOrdId, reuseIndex, report) ? findOrderOfRequest(clOrdId, report) : null;
+        // The gateway's clock dates a refusal without an order.
+        return mayMissRecord(clOrdId, reuseIndex, report)
+                || (order != null
+                        ? mayBeForgotten(order)
+                        : mayCloseDaySince(clOrdId) || records.getMaxClockErrorNs(clOrdId, reuseIndex) > 0);
+    }
+
+    /** A BusinessMessageReject leaves a new order's ClOrdID free. The reject of its resend does not. */
+    boolean mustBeFree(int clOrdId) {
+        return hasBusinessReject(clOrdId, EventType.NEW_ORDER) && !event.hasFlag(Event.POSS_DUP);
+    }
+
+    /** Returns whether the reuse of the request's ClOrdID may have been committed before the request's own resend. */
+    boolean mayFollowItsReuse(Event request, Event report) {
+        return request.hasFlag(Event.POSS_DUP)
+                && request.getOutcome() == Outcome.BUSINESS_REJECTED
+                && findReuseIndex(request.getIndex(), report.getIndex()) != 0;
+    }
+
+    /**
+     * Returns whether the request names a ClOrdID that is either a duplicate or, after a close that its gateway may have missed, a
+     * reuse. It then gets no pending notice. Requires all reports.
+     */
+    boolean mayNameAmbiguousClOrdId(int requestIndex) {
+        return mayBeAmbiguous(history.getEvent(requestIndex, event).getOrigClOrdId(), requestIndex, requestIndex);
+    }
+
+    private boolean mayBeAmbiguous(int clOrdId, int namingIndex, int requestIndex) {
+        if (clOrdId <= 0) {
+            return false;
+        }
+        int reuseIndex = findReuseIndex(clOrdId, namingIndex);
+        OrderState first = orders[clOrdId];
+        boolean survivesClose = first != null && first.isOpen() && first.timeInForce == Codes.GOOD_TILL_CANCEL;
+        return (reuseIndex != 0
+                        && !survivesClose
+                        && !mustBeFree(clOrdId)
+                        && records.isOneConnection(reuseIndex, requestIndex)
+                        && records.mayLackReload(reuseIndex, requestIndex, requestIndex))
+                || IntStream.of(clOrdId, reuseIndex)
+                        .anyMatch(index ->
+                                mayBeAmbiguous(history.getEvent(index, event).getOrigClOrdId(), index, requestIndex));
+    }
+
+    private boolean hasBusinessReject(int requestIndex, EventType type) {
+        return history.getEvent(requestIndex, event).getType() == type
+                && event.getOutcome() == Outcome.BUSINESS_REJECTED;
+    }
+
+    private boolean mayYieldToReuse(int clOrdId, @Nullable OrderState first, int reuseIndex, Event report) {
+        return history.getEvent(clOrdId, event).getOutcome() == Outcome.BUSINESS_REJECTED
+                ? mayBeReused(clOrdId, reuseIndex, report)
+                : mayCloseDaySince(clOrdId) && (first == null || !first.isOpen());
     }
 
     private boolean mayCloseDaySince(int requestIndex) {
@@ -108,12 +167,12 @@ final class ClOrdIdChains {
         }
         OrderState first = findOrderOfRequest(clOrdId, report);
         int reuseIndex = findReuseIndex(clOrdId, requestIndex);
-        if (reuseIndex == 0 || !mayCloseDaySince(clOrdId) || (first != null && first.isOpen())) {
+        if (reuseIndex == 0 || !mayYieldToReuse(clOrdId, first, reuseIndex, report)) {
             return first;
         }
         OrderState second = findOrderOfRequest(reuseIndex, report);
         if (!reuseAcceptanceIndexes.containsKey(reuseIndex)) {
-            return second != null && second.hasOrderIdOf(report) ? second : first;
+            return mustBeFree(clOrdId) || (second != null && second.hasOrderIdOf(report)) ? second : first;
         }
         return !isAcceptedBefore(reuseIndex, requestIndex) && first != null && first.hasOrderIdOf(report)
                 ? first
@@ -126,7 +185,20 @@ final class ClOrdIdChains {
             return false;
         }
         int reuseIndex = findReuseIndex(clOrdId, requestIndex);
-        if (reuseAcceptanceIndexes.containsKey(reuseIndex) || orders[clOrdId] != null) {
+        if (reuseAcceptanceIndexes.containsKey(reuseIndex)) {
+            return true;
+        }
+        if (reuseIndex != 0
+                && history.getEvent(clOrdId, event).getOutcome() == Outcome.BUSINESS_REJECTED
+                && mayBeReused(clOrdId, reuseIndex, report)) {
+            // Unless the first use was an order that left the ClOrdID free, either use may have been committed first.
+            return mustBeFree(clOrdId) && mustRequestLeadToOrder(reuseIndex, requestIndex, report);
+        }
+        return mustRequestLeadToOrder(clOrdId, requestIndex, report);
+    }
+
+    private boolean mustRequestLeadToOrder(int clOrdId, int requestIndex, Event report) {
+        if (orders[clOrdId] != null) {
             return true;
         }
         boolean mayBeUnseen = history.getEvent(clOrdId, event).hasFlag(Event.GAP_FILLED) && !hasResponse.get(clOrdId);

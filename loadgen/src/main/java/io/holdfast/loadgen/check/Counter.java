@@ -26,8 +26,10 @@ public enum Counter {
     ORDER_REJECTS,
     /** Refusals of a ClOrdID that was reused on purpose. */
     DUPLICATE_REJECTS,
-    /** Requests that were accepted with a ClOrdID that a close of the day had freed. */
+    /** Requests that were accepted with a ClOrdID that a close of the day or a BusinessMessageReject had left free. */
     ACCEPTED_REUSES,
+    /** Requests whose ClOrdID was used again after their BusinessMessageReject. */
+    REUSES_AFTER_BUSINESS_REJECT,
     /** Held cancels whose outcome followed that of a later request, because their copies were unreachable. */
     OVERTAKEN_CANCELS,
     /** Refused cancels and replaces of an order that was not open, which are normal in any run. */

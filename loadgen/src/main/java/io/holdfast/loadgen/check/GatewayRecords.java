@@ -59,6 +59,10 @@ final class GatewayRecords {
         return message.isPendingNotice() || message.getType() == EventType.BUSINESS_REJECT;
     }
 
+    boolean hasLocalResponse(int requestIndex) {
+        return localResponseIndexes.containsKey(requestIndex);
+    }
+
     boolean isOneConnection(int firstIndex, int lastIndex) {
         return getConnectIndex(firstIndex) == getConnectIndex(lastIndex);
     }
@@ -120,17 +124,22 @@ final class GatewayRecords {
             return false;
         }
         int responseIndex = localResponseIndexes.get(requestIndex);
-        GatewayFaults origin = getFaultsAt(responseIndex);
-        Interval interval = getInterval(responseIndex, firstIndex);
         return responseIndex == 0
-                || origin.mayLoseDisk(getInterval(requestIndex, lastIndex))
-                || LongStream.iterate(
-                                interval.startNs() + RELOAD_TIMEOUT_NS,
-                                endNs -> endNs < interval.endNs(),
-                                endNs -> endNs + RELOAD_TIMEOUT_NS / 4)
-                        .mapToObj(endNs -> new Interval(endNs - RELOAD_TIMEOUT_NS, endNs))
-                        .allMatch(window -> origin.mayLackLeader(window)
-                                || getFaultsAt(lastIndex).mayLackLeader(window));
+                || getFaultsAt(responseIndex).mayLoseDisk(getInterval(requestIndex, lastIndex))
+                || mayLackReload(responseIndex, firstIndex, lastIndex);
+    }
+
+    /** Returns whether faults may have kept what was recorded at {@code recordIndex} from a cache until {@code firstIndex}. */
+    boolean mayLackReload(int recordIndex, int firstIndex, int lastIndex) {
+        GatewayFaults origin = getFaultsAt(recordIndex);
+        Interval interval = getInterval(recordIndex, firstIndex);
+        return LongStream.iterate(
+                        interval.startNs() + RELOAD_TIMEOUT_NS,
+                        endNs -> endNs < interval.endNs(),
+                        endNs -> endNs + RELOAD_TIMEOUT_NS / 4)
+                .mapToObj(endNs -> new Interval(endNs - RELOAD_TIMEOUT_NS, endNs))
+                .allMatch(window ->
+                        origin.mayLackLeader(window) || getFaultsAt(lastIndex).mayLackLeader(window));
     }
 
     /** Returns the largest clock error of the gateways that the session used between two events. */

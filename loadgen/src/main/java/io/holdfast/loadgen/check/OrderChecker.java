@@ -168,15 +168,21 @@ final class OrderChecker {
     private void addAcceptedRequest(Event report, OrderState order) {
         if (request.reusesClOrdId()) {
             findings.incrementCounter(Counter.ACCEPTED_REUSES);
-            if (isClOrdIdInUse()) {
+            if (isClOrdIdInUse(report)) {
                 findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID is in use");
             }
         }
         chains.addAcceptedRequest(request, report, order);
     }
 
-    private boolean isClOrdIdInUse() {
-        return request.reusesClOrdId() && !chains.mayBeReused(request.getClOrdId());
+    private boolean isClOrdIdInUse(Event report) {
+        return request.reusesClOrdId() && !chains.mayBeReused(request.getClOrdId(), request.getIndex(), report);
+    }
+
+    private boolean mayBeDuplicate(Event report) {
+        return request.reusesClOrdId()
+                ? !chains.mustBeFree(request.getClOrdId())
+                : chains.mayFollowItsReuse(request, report);
     }
 
     private void addToChain(Event report, OrderState order) {
@@ -193,7 +199,9 @@ final class OrderChecker {
             return;
         }
         if (report.getCode() == Codes.DUPLICATE_CL_ORD_ID) {
-            findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID was sent once");
+            if (!mayBeDuplicate(report)) {
+                findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID was sent once");
+            }
         } else if (report.getSymbol() != request.getSymbol() || report.getSide() != request.getSide()) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong symbol or side for " + request);
         }
@@ -211,7 +219,7 @@ final class OrderChecker {
         } else {
             findings.incrementCounter(isOpen ? Counter.OTHER_CANCEL_REJECTS : Counter.TOO_LATE_CANCEL_REJECTS);
         }
-        if (isDuplicate ? !request.reusesClOrdId() : isClOrdIdInUse()) {
+        if (isDuplicate ? !mayBeDuplicate(report) : isClOrdIdInUse(report)) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "wrong CxlRejReason for " + request);
         } else if (report.getOrdStatus() == Codes.REJECTED || report.getCode() == Codes.CANCEL_UNKNOWN_ORDER) {
             checkUnknownOrder(report, request.getOrigClOrdId());
@@ -270,10 +278,12 @@ final class OrderChecker {
                 : report.getExecType() == Codes.REJECTED && report.getCode() == Codes.DUPLICATE_CL_ORD_ID;
         if (report.getExecType() == Codes.REJECTED
                 && report.getCode() != Codes.DUPLICATE_CL_ORD_ID
-                && !isClOrdIdInUse()) {
+                && !isClOrdIdInUse(report)) {
             return;
         }
-        if (order != null && !(hasExpectedType && pendingRequests.hasValidStatus(report, order))) {
+        if (!mayBeDuplicate(report)) {
+            findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, "the ClOrdID is free");
+        } else if (order != null && !(hasExpectedType && pendingRequests.hasValidStatus(report, order))) {
             findings.addViolation(ViolationKind.WRONG_DUPLICATE_HANDLING, report, order);
         } else if (order != null && report.getExecType() == Codes.ORDER_STATUS) {
             compareWithModel(report, order, ViolationKind.STATUS_MISMATCH);

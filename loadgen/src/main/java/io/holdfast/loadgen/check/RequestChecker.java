@@ -9,6 +9,7 @@ import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 
 /** Checks that each request of one session has exactly one outcome, in order, and a first response in time. */
@@ -71,8 +72,8 @@ final class RequestChecker {
         }
     }
 
-    /** Checks the requests that got no outcome or a late response, once all responses are in. */
-    void checkCompleteness() {
+    /** Checks the requests that got no outcome or a late response, once all responses are in. {@code mayLackNotice} takes the index of a request. */
+    void checkCompleteness(IntPredicate mayLackNotice) {
         // These describe the rest of the connection of the event at index.
         int connectionEndIndex = history.getEventCount();
         long lastReceivedNs = NO_MESSAGE;
@@ -89,7 +90,7 @@ final class RequestChecker {
             } else if (type.isRequest()) {
                 findings.incrementCounter(Counter.REQUESTS);
                 checkOutcomeExists();
-                checkResponseTime(connectionEndIndex, lastReceivedNs, hasResendRequest);
+                checkResponseTime(connectionEndIndex, lastReceivedNs, hasResendRequest, mayLackNotice);
             }
         }
     }
@@ -107,6 +108,9 @@ final class RequestChecker {
         EventType type = request.getType();
         if (outcome == Outcome.BUSINESS_REJECTED) {
             findings.incrementCounter(Counter.BUSINESS_REJECTS);
+            if (request.getLink() != 0) {
+                findings.incrementCounter(Counter.REUSES_AFTER_BUSINESS_REJECT);
+            }
             if (type == EventType.CANCEL) {
                 findings.addViolation(ViolationKind.FALSE_BUSINESS_REJECT, response, "gives up on " + request);
             } else if (request.getIndex() < lastAnsweredIndex
@@ -206,7 +210,8 @@ final class RequestChecker {
      * Without a response on its connection, a request is timed until the last message on it, which proves that the gateway
      * still ran. The close proves nothing, because it may come long after a power loss.
      */
-    private void checkResponseTime(int connectionEndIndex, long lastReceivedNs, boolean hasResendRequest) {
+    private void checkResponseTime(
+            int connectionEndIndex, long lastReceivedNs, boolean hasResendRequest, IntPredicate mayLackNotice) {
         long writtenNs = request.getWrittenNs();
         long responseNs = firstResponseNs[request.getIndex()];
         long waitEndNs = Math.min(responseNs, lastReceivedNs);
@@ -218,6 +223,7 @@ final class RequestChecker {
         long waitNs = waitEndNs - writtenNs;
         if (waitNs > responseTimeoutNs
                 && !venueEvents.mayDelayResponses(history.getProfile(), new Interval(writtenNs, waitEndNs))
+                && (records.hasLocalResponse(request.getIndex()) || !mayLackNotice.test(request.getIndex()))
                 && !overlapsGatewayOutage(records.getFaultsAt(connectionEndIndex), writtenNs, waitEndNs)) {
             String description = isUnanswered ? "no response on its connection in " : "first response after ";
             findings.addViolation(ViolationKind.RESPONSE_TIMEOUT, request, description + waitNs / 1_000_000 + " ms");

@@ -32,11 +32,15 @@ final class EarlierRequestSampler {
         return 0;
     }
 
-    /** Returns the index of an accepted request that is the only one with its ClOrdID, or 0 if it finds none. */
+    /**
+     * Returns the index of a request that was accepted or got a BusinessMessageReject, and that is the only one with its
+     * ClOrdID. Returns 0 if it finds none.
+     */
     int drawReusableRequest(Trader trader) {
         for (int drawCount = 0; drawCount < MAX_DRAW_COUNT; drawCount++) {
             int index = drawRequest(trader);
-            if (trader.history().getEvent(index, request).getOutcome() == Outcome.ACCEPTED
+            Outcome outcome = trader.history().getEvent(index, request).getOutcome();
+            if ((outcome == Outcome.ACCEPTED || outcome == Outcome.BUSINESS_REJECTED)
                     && request.getLink() == 0
                     && !request.reusesClOrdId()) {
                 return index;

@@ -25,6 +25,9 @@ public final class OrderGenerator {
     /** How often a cancel or replace takes the session's newest order, whose acknowledgement may be in flight. */
     private static final double NEWEST_ORDER_RATIO = 0.1;
 
+    /** How often a reused ClOrdID is named at once, so that one outage covers both requests. */
+    private static final double NAMED_REUSE_RATIO = 0.25;
+
     private static final int MID_PRICE_TICKS = 10_000;
     private static final int BOOK_DEPTH_TICKS = 100;
     private static final int MAX_CROSSING_TICKS = 20;
@@ -184,8 +187,9 @@ public final class OrderGenerator {
             generateStatusRequest(trader, order, intendedNs);
         }
         if (random.nextDouble() < misbehavior.duplicateRatio()) {
-            reuseEarlierClOrdId(trader, intendedNs);
-            nameEarlierClOrdId(trader, intendedNs);
+            int reuseIndex = reuseEarlierClOrdId(trader, intendedNs);
+            boolean namesReuse = random.nextDouble() < NAMED_REUSE_RATIO;
+            nameEarlierClOrdId(trader, namesReuse ? reuseIndex : earlierRequests.drawRequest(trader), intendedNs);
         }
         if (random.nextDouble() < misbehavior.massRequestRatio()) {
             EventType type = random.nextBoolean() ? EventType.MASS_CANCEL : EventType.MASS_STATUS;
@@ -193,10 +197,11 @@ public final class OrderGenerator {
         }
     }
 
-    private void reuseEarlierClOrdId(Trader trader, long intendedNs) {
+    /** Returns the index of the request that it has queued, or 0. */
+    private int reuseEarlierClOrdId(Trader trader, long intendedNs) {
         int clOrdId = earlierRequests.drawReusableRequest(trader);
         if (clOrdId == 0) {
-            return;
+            return 0;
         }
         Event request;
         if (random.nextBoolean() && findOpenOrder(trader) != NOT_FOUND) {
@@ -208,10 +213,10 @@ public final class OrderGenerator {
         }
         request.setClOrdId(clOrdId);
         trader.history().getEvent(clOrdId, order).setLink(request.getIndex());
+        return request.getIndex();
     }
 
-    private void nameEarlierClOrdId(Trader trader, long intendedNs) {
-        int requestIndex = earlierRequests.drawRequest(trader);
+    private void nameEarlierClOrdId(Trader trader, int requestIndex, long intendedNs) {
         if (requestIndex == 0) {
             return;
         }

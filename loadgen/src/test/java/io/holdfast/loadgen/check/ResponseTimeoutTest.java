@@ -73,7 +73,7 @@ class ResponseTimeoutTest {
         appendEvent(EventType.RESEND_REQUEST, 9100);
         Findings findings = new Findings("S");
         GatewayRecords records = new GatewayRecords(history, CheckOptions.DEFAULT.gateways());
-        new RequestChecker(history, faults, records, CheckOptions.DEFAULT, findings).checkCompleteness();
+        new RequestChecker(history, faults, records, CheckOptions.DEFAULT, findings).checkCompleteness(_ -> false);
         return findings.toResult(true).violationCounts().getOrDefault(ViolationKind.RESPONSE_TIMEOUT, 0L);
     }
 

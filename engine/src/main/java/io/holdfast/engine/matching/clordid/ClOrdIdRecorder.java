@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 
 /** Stores the ClOrdIDs of cancels, replaces and mass cancels, also of those that a gateway has refused. */
@@ -45,32 +46,67 @@ public final class ClOrdIdRecorder {
         // A gateway that has missed the close may have received the request after it.
         boolean isOfEarlierDay =
                 request.isFromEarlierDay && (!request.isReceivedToday || resolver.findFirstUse(request) != 0);
-        boolean isReusable = isOfEarlierDay || staysFree;
-        int storedHash = isReusable ? ClOrdIds.toReusableHash(request.clOrdIdHash) : request.clOrdIdHash;
-        boolean isHidden = isOfEarlierDay
-                && (order == 0 || resolver.findClOrdId(request.sessionId, request.clOrdId, storedHash) != 0);
-        if (order == 0 && !isReusable) {
-            removeEarlierRefusal(request);
-        }
-        int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, storedHash, order);
-        if (order == 0 && !isReusable && rules.isVersion4Active()) {
-            sessionOrders.addFinishedOrder(request.sessionId, orders.createPlaceholder(clOrdId, counters.getDay()));
-        }
+        boolean isHidden = isOfEarlierDay && (order == 0 || resolver.findRefusal(request) != 0);
+        int clOrdId = addClOrdId(request, order, isOfEarlierDay || staysFree);
         if (isHidden) {
             clOrdIds.removeFromIndex(clOrdId);
         }
-        if (order != 0 ? rules.isVersion3Active() : staysFree && rules.isVersion4Active()) {
+        if (order == 0 && staysFree && rules.isVersion4Active()) {
             positions.addClOrdId(request, clOrdId, order);
         }
         return clOrdId;
     }
 
-    /** Makes the ClOrdID of an amendment without a stored answer lead to its order, and a new order's to none. The latest decides. */
+    private int addClOrdId(Request request, int order, boolean isReusable) {
+        boolean needsPlaceholder = order == 0 && !isReusable;
+        if (needsPlaceholder) {
+            removeEarlierRefusal(request);
+        }
+        int hash = isReusable ? ClOrdIds.toReusableHash(request.clOrdIdHash) : request.clOrdIdHash;
+        int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+        if (needsPlaceholder && rules.isVersion4Active()) {
+            sessionOrders.addFinishedOrder(request.sessionId, orders.createPlaceholder(clOrdId, counters.getDay()));
+        }
+        boolean mayArriveAgain = (request.isHeld || request.isPossDup) && rules.doesRefusalUseUpClOrdId();
+        if (order != 0 ? rules.isVersion3Active() : mayArriveAgain) {
+            positions.addClOrdId(request, clOrdId, order);
+        }
+        return clOrdId;
+    }
+
+    /** Takes note of a request that was refused without a stored report. */
     public void recordRefusal(Request request) {
         if (request.isTruncated || clOrdIds.isFull()) {
             return;
         }
         int firstUse = resolver.findFirstUse(request);
+        if (request.type == RequestType.REPLACE
+                && request.refusal == Reason.BUSINESS_REJECTED
+                && rules.doesRefusalUseUpClOrdId()) {
+            recordRefusedReplace(request, firstUse);
+        } else {
+            recordReusableRefusal(request, firstUse);
+        }
+    }
+
+    /** The first committed use keeps the ClOrdID. Only the replace's own resend yields, if it found no order. */
+    private void recordRefusedReplace(Request request, int firstUse) {
+        if (firstUse != 0 && (clOrdIds.getOrder(firstUse) != 0 || !positions.isOfRequest(request, firstUse))) {
+            return;
+        }
+        int order = resolver.findAmendedOrder(request);
+        // Without an order, a ClOrdID belongs only to the day on which it was sent.
+        if (order == 0 && (firstUse != 0 || !request.isReceivedToday)) {
+            return;
+        }
+        if (firstUse != 0) {
+            clOrdIds.removeFromIndex(firstUse);
+        }
+        addClOrdId(request, order, /* isReusable= */ false);
+    }
+
+    /** Makes the ClOrdID of an amendment lead to its order, and a new order's to none. It stays free, and the latest decides. */
+    private void recordReusableRefusal(Request request, int firstUse) {
         // The first use of an overtaken refusal's ClOrdID may be its own resend.
         boolean isInOrder = request.maxOrderId == Long.MAX_VALUE && rules.isVersion4Active();
         if (clOrdIds.getOrder(firstUse) != 0 || (firstUse != 0 && isInOrder)) {

@@ -55,6 +55,15 @@ public final class ClOrdIdResolver {
         return isResendOfReusedClOrdId(request) || (firstUse != 0 && !mayCancelWithReusedClOrdId(request, firstUse));
     }
 
+    /** Tells whether {@code request} is the resend of the replace whose BusinessMessageReject has used up {@code firstUse}. */
+    public boolean isResendOfRefusal(Request request, int firstUse) {
+        return request.isPossDup
+                && request.type == RequestType.REPLACE
+                && request.refusal != Reason.NONE
+                && rules.doesRefusalUseUpClOrdId()
+                && positions.isOfRequest(request, firstUse);
+    }
+
     /** Returns the order that a cancel or replace names, or 0. */
     public int findAmendedOrder(Request request) {
         // The OrigClOrdID of a resend may have been reused since the refusal of its original.
@@ -163,7 +172,8 @@ public final class ClOrdIdResolver {
         return request.isPossDup
                 && request.refusal != Reason.NONE
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)
-                && rules.isVersion4Active();
+                && rules.isVersion4Active()
+                && !rules.doesRefusalUseUpClOrdId();
     }
 
     /** A ClOrdID that a later day has used again does not make a held cancel a duplicate. */

@@ -31,6 +31,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V4);
     }
 
+    /** Otherwise the ClOrdID of a replace with a BusinessMessageReject stays free, and its latest refusal decides its order. */
+    public boolean doesRefusalUseUpClOrdId() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();
