@@ -98,7 +98,6 @@ class ArchitectureTest {
     @CsvSource(
             delimiter = ':',
             value = {
-                "consensus: leadership: sbe",
                 "engine: memory: ''",
                 "engine: pipeline: ''",
                 "engine: matching: budget memory pipeline version",
@@ -143,6 +142,19 @@ class ArchitectureTest {
             })
     void packageUsesOnlyLowerPackages(String module, String packageName, String allowedPackages) {
         checkDependencies(ROOT_PACKAGE + module + ".", packageName, allowedPackages);
+    }
+
+    @Test
+    void leadershipPolicyHasNoAccessToTheProtocolsState() {
+        noClasses()
+                .that()
+                .resideInAPackage("..consensus.leadership..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(Stream.of("raft", "recovery", "repair", "snapshot", "storage", "wire")
+                        .map(name -> "..consensus." + name + "..")
+                        .toArray(String[]::new))
+                .check(PRODUCT_CLASSES);
     }
 
     @Test
