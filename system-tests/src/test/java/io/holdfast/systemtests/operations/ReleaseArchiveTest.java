@@ -105,7 +105,7 @@ class ReleaseArchiveTest {
         return Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
                 .filter(line -> line.startsWith("## "))
                 .skip(1)
-                .map(heading -> heading.replace("## ", "holdfast-") + ".tar.gz")
+                .map(heading -> heading.replaceFirst("## (\\S+).*", "holdfast-$1.tar.gz"))
                 .toList();
     }
 
