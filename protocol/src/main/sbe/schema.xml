@@ -138,7 +138,7 @@
       <validValue name="CANCEL_RESTING">2</validValue>
       <validValue name="CANCEL_BOTH">3</validValue>
     </enum>
-    <!-- NONE: no Logon has this logonId. REFUSED_INVALID: answered with a Logout numbered replySeqNum. HANDOVER_PENDING: the owner was asked to close first. -->
+    <!-- NONE: no Logon has this logonId. REFUSED_INVALID: answered with a Logout numbered replySeqNum, or closed if that is 0. HANDOVER_PENDING: the owner was asked to close first. -->
     <enum name="LogonOutcome" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="ACCEPTED">1</validValue>
@@ -151,7 +151,7 @@
       <validValue name="REFUSED_RESET_DUE" sinceVersion="4"
                   description="The Logon continues the numbers from before a scheduled reset">7</validValue>
       <validValue name="REFUSAL_PENDING" sinceVersion="4"
-                  description="The Logon is invalid, and the session's owner is asked to number its Logout">8</validValue>
+                  description="Only in version 4: the Logon is invalid, and the session's owner is asked to number its Logout">8</validValue>
     </enum>
     <enum name="LogonStep" encodingType="uint8">
       <validValue name="SINGLE" description="An accepted Logon is final at once, as before version 4">0</validValue>
@@ -161,7 +161,7 @@
     <enum name="LogonResolution" encodingType="uint8">
       <validValue name="ANSWERED" description="The Logon's gateway has released the reply">0</validValue>
       <validValue name="ABANDONED" description="The Logon's gateway will never write the reply">1</validValue>
-      <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner, whose previous record numbers the Logout">2</validValue>
+      <validValue name="DECLINED" description="The Logon contradicts the exact numbers of the session's owner. In version 4, the previous record numbers the Logout">2</validValue>
       <validValue name="REPLYING" description="The Logon's gateway writes the reply once it learns of this commit">3</validValue>
     </enum>
     <!-- The state that holdfast status prints. -->
@@ -263,7 +263,7 @@
     <field name="directoryVersion" id="11" type="int64" sinceVersion="4"
            description="Of the definitions with which the gateway has authenticated the Logon. Not read with the step SINGLE"/>
     <field name="firstAttemptSeqNum" id="20" type="int64" sinceVersion="4"
-           description="The MsgSeqNum of the first of the failed Logons that directly precede this one, or 0"/>
+           description="Read only in version 4: the MsgSeqNum of the first of the failed Logons that directly precede this one, or 0"/>
     <field name="firstAttemptTimeNs" id="21" type="int64" sinceVersion="4" description="The SendingTime of that Logon"/>
   </sbe:message>
   <sbe:message name="ResolveLogon" id="8" sinceVersion="4">
@@ -272,7 +272,7 @@
     <field name="resolution" id="3" type="LogonResolution"/>
   </sbe:message>
 
-  <!-- Authenticated Logons with rising numbers have failed on a session with a scheduled reset. -->
+  <!-- Sent only by release 0.3.0. Authenticated Logons with rising numbers have failed on a session with a scheduled reset. -->
   <sbe:message name="LogonSeries" id="17" sinceVersion="4">
     <field name="sessionId" id="1" type="int32"/>
     <field name="firstSeqNum" id="2" type="int64"/>
@@ -300,11 +300,15 @@
            description="Every stored message through this MsgSeqNum was written to the socket of the broker"/>
     <field name="outagePhase" id="20" type="int32" sinceVersion="4"
            description="Rises within an epoch. While it is odd, the owner sends no report beyond reportIndex"/>
+    <field name="confirmedReportIndex" id="21" type="int64" sinceVersion="5"
+           description="The broker has shown that it has read every report through this index"/>
+    <field name="confirmedSeqNum" id="22" type="int64" sinceVersion="5"
+           description="The same for every stored message through this MsgSeqNum"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice or BusinessReject. With closesSession, empty or an OutputSummary"/>
   </sbe:message>
 
-  <!-- Precedes a watermark or the closing record. It shows whether the broker has used its connection after a refused Logon. -->
+  <!-- Sent only by release 0.3.0. Precedes a watermark or the closing record. It shows whether the broker has used its connection after a refused Logon. -->
   <sbe:message name="InboundTime" id="16" sinceVersion="4">
     <field name="sessionId" id="1" type="int32"/>
     <field name="sessionEpoch" id="2" type="int32"/>
@@ -762,6 +766,8 @@
            description="Where the last forced recovery has put the epochs, or 0. It is 0 before cluster version 4"/>
     <field name="resetRevocable" id="71" type="Flag" sinceVersion="4"
            description="The next Logon would undo the reset of the provisional one, whose reply must therefore wait"/>
+    <field name="resetLogonSeqNum" id="72" type="int64" sinceVersion="5"
+           description="The MsgSeqNum of the Logon that began the numbering if that was a scheduled reset without 141=Y, or 0"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>

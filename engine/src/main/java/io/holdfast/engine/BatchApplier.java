@@ -162,10 +162,14 @@ final class BatchApplier {
                 }
             }
             case LogonSeriesDecoder.TEMPLATE_ID ->
-                state.logons.applySeries(new LogonSeriesDecoder().wrapAndApplyHeader(buffer, offset, header));
+                state.sessions
+                        .getLegacyRefusals()
+                        .applySeries(new LogonSeriesDecoder().wrapAndApplyHeader(buffer, offset, header));
             case InboundTimeDecoder.TEMPLATE_ID ->
-                state.numbering.applyInboundTime(
-                        clientId, new InboundTimeDecoder().wrapAndApplyHeader(buffer, offset, header));
+                state.sessions
+                        .getLegacyRefusals()
+                        .applyInboundTime(
+                                clientId, new InboundTimeDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OrderRateStateDecoder.TEMPLATE_ID ->
                 state.orderRates.storeState(new OrderRateStateDecoder().wrapAndApplyHeader(buffer, offset, header));
             case NoOperationDecoder.TEMPLATE_ID -> {}

@@ -41,6 +41,7 @@ class EndOfDayTest {
         assertThat(session.getState(PRIMARY).logoutRequired()).isEqualTo(Flag.TRUE);
         session.close(1, 1);
         fixture.finishBackgroundWork();
+        session.restartInboundNumbers();
         SessionStateDecoder state = session.logOn(PRIMARY);
         session.sendWatermark(2, 2);
         fixture.applyCommands(encodeCloseDay(EngineFixture.getTimestampNs(100)));

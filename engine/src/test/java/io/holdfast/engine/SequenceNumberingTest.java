@@ -155,7 +155,10 @@ class SequenceNumberingTest {
         assertThat(session.getState(BACKUP).logonOutcome()).isEqualTo(LogonOutcome.REFUSED_STALE);
         fixture.applyRequests(BACKUP, encodeLogon(session.sessionId, 71, 4, Long.MAX_VALUE, false));
 
-        assertThat(session.getState(BACKUP).logonOutcome()).isEqualTo(LogonOutcome.REFUSED_STALE);
+        assertThat(session.getState(BACKUP).logonOutcome()).isEqualTo(LogonOutcome.REFUSED_INVALID);
+        assertThat(session.getState(BACKUP).replySeqNum())
+                .as("MsgSeqNum of the Logout")
+                .isZero();
         assertThat(session.getState(BACKUP).logonId()).isEqualTo(71);
         assertThat(session.getState(PRIMARY).logonOutcome()).isEqualTo(LogonOutcome.ACCEPTED);
         assertThat(session.getState(PRIMARY).logonId()).isEqualTo(acceptedId);

@@ -54,6 +54,11 @@ final class TestSession {
         return state;
     }
 
+    /** The broker's side of a scheduled reset. */
+    void restartInboundNumbers() {
+        nextInboundSeqNum = 1;
+    }
+
     SessionStateDecoder getState(int receivingClientId) {
         MutableDirectBuffer buffer = new ExpandableArrayBuffer();
         fixture.engine.getSessions().encodeSessionState(sessionId, receivingClientId, buffer, 0);

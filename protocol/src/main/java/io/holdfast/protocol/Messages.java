@@ -45,9 +45,6 @@ public final class Messages {
     /** The windowBytes with which a gateway transmits its record stream and no other request. */
     public static final int RECORDS_ONLY_WINDOW_BYTES = 1;
 
-    /** The largest rise in MsgSeqNum within a series of failed Logons. The attempts in between went to other addresses. */
-    public static final int MAX_LOGON_SERIES_STEP = 8;
-
     private Messages() {}
 
     public static int getTemplateId(DirectBuffer buffer, int offset) {

@@ -54,18 +54,19 @@ class CountedLogoutScenarioTest {
         refuseLogon(isAtBackup);
         refuseLogon(isAtBackup);
 
-        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
+        assertEachFillArrives(recoverFills(isAtBackup));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {PRIMARY, BACKUP})
     void repeatsTheFillsAfterARefusalThatPrecedesARestart(boolean isAtBackup) {
         venue.primary.powerOff();
+        venue.waitForGatewayLoss();
         refuseLogon(BACKUP);
         venue.endFaults();
         venue.fillOrder(3);
 
-        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
+        assertEachFillArrives(recoverFills(isAtBackup));
     }
 
     @ParameterizedTest
@@ -78,12 +79,13 @@ class CountedLogoutScenarioTest {
 
         refuseLogon(isAtBackup);
 
-        assertFillsRepeatOnlyAtBackup(isAtBackup);
+        assertEachFillArrives(recoverFills(isAtBackup));
     }
 
     @Test
     void numbersTheUnsentFillsAboveTheLogoutOfTheBackupAtTheSameGateway() {
         venue.primary.pause();
+        venue.waitForGatewayLoss();
         refuseLogon(BACKUP);
         venue.endFaults();
         venue.runForMs(1000);
@@ -98,7 +100,7 @@ class CountedLogoutScenarioTest {
         ScriptedBroker nextConnection = venue.createStandby();
         venue.primary.pause();
         venue.broker.sendMessage("0", "112=UNREAD");
-        venue.runForMs(1000);
+        venue.waitForGatewayLoss();
         nextConnection.tryLogOn(BACKUP, 1, "141=N");
         venue.runForMs(1000);
         assertThat(nextConnection.listMessages("35=5")).hasSize(1);
@@ -110,10 +112,9 @@ class CountedLogoutScenarioTest {
         venue.runForMs(100);
         if (isRefusedAgain) {
             refuseLogon(PRIMARY);
-            assertFillsRepeatOnlyAtBackup(isAtBackup);
-        } else {
-            assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
         }
+
+        assertEachFillArrives(recoverFills(isAtBackup));
     }
 
     @Test
@@ -125,10 +126,10 @@ class CountedLogoutScenarioTest {
         venue.runForMs(100);
         venue.broker.closeConnection();
         venue.runForMs(100);
-        expectedSeqNum = 7;
+        expectedSeqNum = 6;
 
         assertThat(recoverFills(PRIMARY)).isEmpty();
-        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(7);
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(6);
     }
 
     @ParameterizedTest
@@ -137,13 +138,13 @@ class CountedLogoutScenarioTest {
         venue.broker.setReadEnabled(false);
         ScriptedBroker nextConnection = venue.createStandby();
         nextConnection.tryLogOn(BACKUP, 3, fields);
-        venue.runForMs(100);
-        assertThat(nextConnection.listMessages("35=5")).hasSize(1);
-        expectedSeqNum++;
+        venue.runForMs(500);
+        assertThat(nextConnection.isClosed()).isTrue();
+        assertThat(nextConnection.listMessages("35=5")).isEmpty();
         venue.fillOrder(3);
         venue.runForMs(1000);
 
-        assertEachFillArrives(recoverFillsWithoutRepeatAtPrimary(isAtBackup));
+        assertEachFillArrives(recoverFills(isAtBackup));
     }
 
     @Test
@@ -165,7 +166,7 @@ class CountedLogoutScenarioTest {
     @Test
     void answersAnInvalidLogonAtTheBackupWhileThePrimaryIsPaused() {
         venue.primary.pause();
-        venue.runForMs(1000);
+        venue.waitForGatewayLoss();
 
         venue.broker.tryLogOn(BACKUP, 3, "789=0");
 
@@ -183,7 +184,47 @@ class CountedLogoutScenarioTest {
 
         List<String> fills = recoverFills(PRIMARY);
 
-        KnownIssue.expectFailure("CumQty of the fills", () -> assertEachFillArrives(fills));
+        assertEachFillArrives(fills);
+    }
+
+    @Test
+    void repeatsABusinessRejectThatTheBrokerDidNotRead() {
+        venue.broker.setReadEnabled(false);
+        venue.broker.sendMessage("U1", "58=Unsupported");
+        venue.runForMs(1000);
+        refuseLogon(PRIMARY);
+
+        recoverFills(PRIMARY);
+
+        assertThat(venue.broker.listMessages("35=j")).singleElement().asString().contains("|97=Y|");
+    }
+
+    @Test
+    void repeatsOnlyTheFillsThatTheBrokerHasNotConfirmed() {
+        venue.fillOrder(2);
+        venue.runForMs(3000);
+        venue.fillOrder(1);
+        venue.broker.sendMessage("5", "58=Bye");
+        expectedSeqNum = getSeqNum(venue.waitForMessage("35=5")) + 1;
+        refuseLogon(PRIMARY);
+
+        assertThat(recoverFills(PRIMARY)).singleElement().asString().contains("|14=3|", "|97=Y|");
+        assertThat(venue.broker.listMessages("150=0")).isEmpty();
+    }
+
+    @Test
+    void repeatsTheFillsAgainIfTheConnectionWithTheRepeatsFails() {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        refuseLogon(PRIMARY);
+        expectedSeqNum = getSeqNum(venue.logOn(PRIMARY)) + 1;
+        venue.broker.sendMessage("0", "112=UNRELATED");
+        venue.runForMs(1000);
+        for (int count = 0; count < 4; count++) {
+            refuseLogon(PRIMARY);
+        }
+
+        assertEachFillArrives(recoverFills(PRIMARY));
     }
 
     @ParameterizedTest
@@ -230,14 +271,46 @@ class CountedLogoutScenarioTest {
         assertThat(venue.broker.listMessages("35=5")).isEmpty();
     }
 
-    @Test
-    void drainsABrokerThatDoesNotAskForItsGap() {
-        logOnAfterFills(3);
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "stop", "disable"})
+    void logsAnIdleBrokerOutOnceItHasAnsweredATestRequest(String cause) {
+        venue.logOn(PRIMARY);
+        venue.runForMs(2000);
 
-        startDrain();
-        venue.runForMs(1500);
+        endSession(cause);
+        venue.answerTestRequest();
+        venue.runForMs(200);
 
         assertThat(venue.broker.listMessages("35=5")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "stop", "disable"})
+    void closesWithoutALogoutIfTheBrokerStaysSilentAfterItsLogon(String cause) {
+        logOnAfterFills(3);
+        venue.runForMs(2000);
+
+        endSession(cause);
+        venue.runForMs(cause.equals("drain") ? 16_000 : 1000);
+
+        assertThat(venue.broker.isClosed()).isTrue();
+        assertThat(venue.broker.listMessages("35=5")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defersTheRejectOfAnOrderThatMayPrecedeTheResendRequest(boolean asksForGap) {
+        logOnAfterFills(3);
+
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.runForMs(100);
+        if (asksForGap) {
+            venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
+        }
+        venue.runForMs(400);
+
+        assertThat(venue.broker.listMessages("35=3")).hasSize(1);
+        assertThat(countFillsBefore("35=3")).isEqualTo(asksForGap ? 3 : 0);
     }
 
     @ParameterizedTest
@@ -300,11 +373,8 @@ class CountedLogoutScenarioTest {
         venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
         venue.runForMs(500);
 
-        KnownIssue.expectFailure(
-                "fills before the Logout",
-                () -> assertThat(countFillsBeforeLogout())
-                        .as("fills before the Logout")
-                        .isEqualTo(3));
+        assertThat(countFillsBeforeLogout()).isEqualTo(3);
+        assertThat(venue.broker.listMessages("35=5")).hasSize(1);
     }
 
     @ParameterizedTest
@@ -531,21 +601,13 @@ class CountedLogoutScenarioTest {
         standby.setClockOffsetNs(TimeUnit.SECONDS.toNanos(clockOffsetS));
         standby.tryLogOn(BACKUP, 1, "141=N");
         venue.runForMs(1000);
-        assertThat(standby.listMessages("35=5")).hasSize(1);
+        assertThat(standby.isClosed()).isTrue();
         venue.fillOrder(3);
         venue.broker.sendMessage("5", "58=Bye");
         expectedSeqNum = getSeqNum(venue.waitForMessage("35=5")) + 1;
         venue.runForMs(1000);
 
-        List<String> fills = recoverFills(BACKUP);
-
-        if (clockOffsetS == 0) {
-            assertThat(fills).isEmpty();
-        } else {
-            KnownIssue.expectFailure(
-                    "repeated fills",
-                    () -> assertThat(fills).as("repeated fills").isEmpty());
-        }
+        assertThat(recoverFills(BACKUP)).isEmpty();
     }
 
     @Test
@@ -665,23 +727,6 @@ class CountedLogoutScenarioTest {
         }
         venue.runForMs(1000);
         return venue.broker.listMessages("150=F");
-    }
-
-    private List<String> recoverFillsWithoutRepeatAtPrimary(boolean isAtBackup) {
-        List<String> fills = recoverFills(isAtBackup);
-        if (!isAtBackup) {
-            assertThat(fills).isNotEmpty().noneMatch(fill -> fill.contains("|97=Y|"));
-        }
-        return fills;
-    }
-
-    private void assertFillsRepeatOnlyAtBackup(boolean isAtBackup) {
-        List<String> fills = recoverFillsWithoutRepeatAtPrimary(isAtBackup);
-        if (isAtBackup) {
-            assertEachFillArrives(fills);
-        } else {
-            KnownIssue.expectFailure("CumQty of the fills", () -> assertEachFillArrives(fills));
-        }
     }
 
     private static void assertEachFillArrives(List<String> fills) {

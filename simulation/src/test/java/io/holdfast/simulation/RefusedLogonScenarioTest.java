@@ -34,8 +34,8 @@ class RefusedLogonScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 789=8, NextExpectedMsgSeqNum too high", "3, 141=N, MsgSeqNum too low"})
-    void keepsTheLiveConnectionIfTheLogonContradictsItsNumbers(int seqNum, String fields, String expectedText) {
+    @CsvSource({"3, 789=8", "3, 141=N"})
+    void keepsTheLiveConnectionIfTheLogonContradictsItsNumbers(int seqNum, String fields) {
         if (!fields.startsWith("789")) {
             // No record has this number until the next watermark.
             venue.broker.sendMessage("0", "112=none");
@@ -43,55 +43,56 @@ class RefusedLogonScenarioTest {
         }
 
         standby.tryLogOn(BACKUP, seqNum, fields);
-        venue.runForMs(3000);
 
-        assertThat(standby.listMessages("56=S0")).singleElement().asString().contains("|35=5|", expectedText);
-        assertThat(venue.broker.isClosed()).isFalse();
-        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertClosedWithoutEffect();
     }
 
     @ParameterizedTest
     @CsvSource({"1, 141=N", "3, 789=0", "3, 789=8", "3, 789=99999999"})
-    void numbersTheLogoutLikeAHeartbeatOfTheLiveConnection(int seqNum, String fields) {
-        for (int expectedSeqNum = 3; expectedSeqNum <= 4; expectedSeqNum++) {
-            standby.tryLogOn(BACKUP, seqNum, fields);
-            venue.runForMs(100);
-            assertThat(standby.listMessages("35=5"))
-                    .map(SessionVenue::getSeqNum)
-                    .containsExactly(expectedSeqNum);
-        }
-        venue.runForMs(3000);
+    void takesNoNumberOfTheLiveConnection(int seqNum, String fields) {
+        standby.tryLogOn(BACKUP, seqNum, fields);
 
-        assertThat(venue.requestOrdStatus()).isEqualTo("0");
-        assertThat(venue.broker.listMessages("35=0")).hasSize(2);
-        assertThat(venue.listAllMessages()).map(SessionVenue::getSeqNum).containsExactly(1, 2, 3, 4, 5);
+        assertClosedWithoutEffect();
+        assertThat(venue.listAllMessages()).map(SessionVenue::getSeqNum).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, false", "NONE, true", "SCHEDULED_RESET, false", "SCHEDULED_RESET, true"})
+    void namesBothNumbersDirectlyAfterACleanLogout(Policy policy, boolean isAtBackup) {
+        SessionVenue otherVenue = new SessionVenue(policy);
+        otherVenue.broker.sendMessage("5", "58=Bye");
+        otherVenue.waitForMessage("35=5");
+
+        otherVenue.broker.tryLogOn(isAtBackup, 2, "141=N");
+
+        assertThat(otherVenue.waitForMessage("35=5")).contains("|34=4|", "expecting 4 but received 2");
     }
 
     @Test
-    void sendsNoHeartbeatForARefusalAfterTheLogoutOfTheLiveConnection() {
-        SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getFirst(), true, 90);
-        String logout = venue.waitForMessage("35=5");
-
+    void sendsTheLogoutIfTheLogonOvertakesTheClosingRecord() {
+        int logoutSeqNum = getSeqNum(venue.drainPrimary(90));
         standby.tryLogOn(BACKUP, 1, "141=N");
         venue.runForMs(100);
 
-        assertThat(venue.listAllMessages()).endsWith(logout);
-        assertThat(venue.broker.isClosed()).isFalse();
-        assertThat(standby.listMessages("35=5")).map(SessionVenue::getSeqNum).containsExactly(getSeqNum(logout) + 1);
-        assertThat(getSeqNum(venue.logOn(BACKUP))).isEqualTo(getSeqNum(logout) + 2);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(400);
+
+        assertThat(standby.listMessages("35=5")).map(SessionVenue::getSeqNum).containsExactly(logoutSeqNum + 1);
+        assertThat(getSeqNum(venue.logOn(BACKUP))).isEqualTo(logoutSeqNum + 2);
     }
 
     @Test
-    void numbersTheLogoutAboveTheLeaseIfTheOwnerDoesNotAnswer() {
+    void numbersTheLogoutAboveTheLeaseIfTheOwnerIsLost() {
         venue.primary.pause();
+        venue.waitForGatewayLoss();
         standby.tryLogOn(BACKUP, 3, "789=0");
         venue.runForMs(500);
         assertThat(getSeqNum(standby.listMessages("35=5").getFirst())).isGreaterThan(5_000_000);
 
         venue.endFaults();
         venue.runForMs(3000);
-
-        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        // The loss of the gateway has fired cancel-on-disconnect, and the connection is still served.
+        assertThat(venue.requestOrdStatus()).isEqualTo("4");
     }
 
     @Test
@@ -100,7 +101,7 @@ class RefusedLogonScenarioTest {
             standby.tryLogOn(BACKUP, 1, "141=N");
             venue.simulator.runFor(delayNs);
             venue.broker.closeConnection();
-            venue.runForMs(100);
+            venue.runForMs(400);
 
             int logoutSeqNum = getSeqNum(standby.listMessages("35=5").getFirst());
             assertThat(getSeqNum(venue.logOn(PRIMARY))).isBetween(logoutSeqNum + 1, 1000);

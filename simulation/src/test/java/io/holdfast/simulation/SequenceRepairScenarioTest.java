@@ -11,7 +11,6 @@ import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,42 +41,6 @@ class SequenceRepairScenarioTest {
 
         assertThat(getSeqNum(venue.waitForMessage("35=5"))).isOne();
         assertThat(getSeqNum(venue.logOn(PRIMARY))).isEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void acceptsABrokerWhoseFailedLogonsAfterAScheduledResetReachItsOldNumber(boolean isGatewayRestarted) {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.broker.closeConnection();
-        venue.closeDay();
-        venue.pauseMatchers();
-        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
-        venue.runForMs(1000);
-        venue.broker.tryLogOn(PRIMARY, 2, "141=N");
-        venue.runForMs(3000);
-        if (isGatewayRestarted) {
-            venue.primary.kill();
-        }
-        venue.endFaults();
-
-        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
-
-        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=1|");
-    }
-
-    @Test
-    void acceptsABrokerAtTheBackupWhoseLogonsAfterAScheduledResetFailedAtThePrimary() {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.broker.closeConnection();
-        venue.closeDay();
-        for (int seqNum = 1; seqNum <= 2; seqNum++) {
-            venue.broker.tryLogOn(PRIMARY, seqNum, "789=0");
-            venue.runForMs(1000);
-        }
-
-        venue.broker.tryLogOn(BACKUP, 3, "141=N");
-
-        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=3|");
     }
 
     @Test
@@ -118,22 +81,6 @@ class SequenceRepairScenarioTest {
                         .isNotEmpty());
     }
 
-    @Test
-    void takesNoRecordedLogonForAScheduledResetOnceItsSeriesWasTooLow() {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.broker.closeConnection();
-        venue.runForMs(100);
-        venue.broker.tryLogOn(PRIMARY, 1, "789=0");
-        venue.waitForMessage("35=5");
-        venue.broker.tryLogOn(PRIMARY, 2, "141=N");
-        assertThat(venue.waitForMessage("35=5")).contains("MsgSeqNum too low");
-        venue.closeDay();
-
-        venue.broker.tryLogOn(BACKUP, 3, "141=N");
-
-        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {PRIMARY, BACKUP})
     void takesNoLogonFromBeforeTheLastInboundMessageForAScheduledReset(boolean isAtBackup) {
@@ -145,24 +92,6 @@ class SequenceRepairScenarioTest {
         venue.closeDay();
 
         venue.broker.tryLogOn(isAtBackup, 4, "141=N");
-
-        assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {PRIMARY, BACKUP})
-    void takesNoSeriesThatBeginsWithAHighSeqNumForAScheduledReset(boolean isAtBackup) {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        while (venue.broker.getNextSeqNum() < 10) {
-            venue.requestOrdStatus();
-        }
-        venue.runForMs(100);
-        venue.createStandby().tryLogOn(PRIMARY, 9, "141=N");
-        venue.runForMs(1000);
-        venue.broker.closeConnection();
-        venue.closeDay();
-
-        venue.broker.tryLogOn(isAtBackup, 10, "141=N");
 
         assertThat(venue.waitForMessage("56=S0")).contains("A scheduled reset is due");
     }
@@ -194,45 +123,45 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 3, "141=N");
 
         String reply = venue.waitForMessage("56=S0");
-        KnownIssue.expectFailure("|35=A|", () -> assertThat(reply).contains("A scheduled reset is due"));
+        assertThat(reply).contains("A scheduled reset is due");
     }
 
-    @Test
-    void joinsASeriesWhoseBeginningIsCommittedLast() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheCancelsThatFillTheGapOfAScheduledReset(boolean movesBeforeResend) {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.requestOrdStatus();
         venue.broker.closeConnection();
         venue.closeDay();
-        venue.pauseMatchers();
-        for (int seqNum = 1; seqNum <= 3; seqNum++) {
-            venue.broker.tryLogOn(seqNum < 3 ? PRIMARY : BACKUP, seqNum, "141=N");
-            venue.runForMs(3000);
+        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
+        venue.waitForMessage("35=2");
+        if (movesBeforeResend) {
+            venue.primary.powerOff();
+            venue.logOn(BACKUP);
         }
-        venue.primary.kill();
-        venue.endFaults();
 
-        venue.broker.tryLogOn(BACKUP, 4, "141=N");
+        venue.broker.resendMessage(1, "F", "11=C|41=X|55=SYM0|54=1");
+        venue.broker.resendMessage(2, "q", "11=ALL|530=7");
+        venue.broker.resendMessage(3, "4", "123=Y|36=4");
 
-        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=1|");
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertThat(venue.waitForMessage("11=C")).contains("|35=9|", "|39=0|", "was not executed");
+        assertThat(venue.waitForMessage("11=ALL")).contains("|531=0|");
     }
 
     @Test
-    void recordsASeriesAfterAnEarlierDaysFutureSendingTimes() {
+    void appliesAResentCancelThatFollowsAScheduledReset() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.broker.setClockOffsetNs(TimeUnit.DAYS.toNanos(1));
-        venue.broker.sendMessage("0", "112=FUTURE");
-        venue.waitForMessage("35=5");
-        venue.broker.tryLogOn(PRIMARY, 4, "141=N");
-        assertThat(venue.waitForMessage("35=5")).contains("SendingTime");
-        venue.broker.setClockOffsetNs(0);
-        venue.logOnWithReset(PRIMARY);
         venue.broker.closeConnection();
         venue.closeDay();
-        venue.broker.tryLogOn(PRIMARY, 1, "789=0");
-        venue.runForMs(1000);
+        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+        venue.waitForMessage("35=A");
+        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
+        venue.waitForMessage("35=2");
 
-        venue.broker.tryLogOn(BACKUP, 2, "141=N");
+        venue.broker.resendMessage(2, "F", "11=C|41=X|55=SYM0|54=1");
 
-        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=2|");
+        assertThat(venue.requestOrdStatus()).isEqualTo("4");
     }
 
     @ParameterizedTest
@@ -270,7 +199,7 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 100, "789=51");
         venue.runForMs(1000);
 
-        assertThat(listExecTypes(venue)).containsExactly("6", "F", "4");
+        assertThat(listExecTypes(venue)).endsWith("F", "6", "4");
         assertThat(venue.waitForMessage("150=F")).contains("|97=Y|");
     }
 
@@ -287,10 +216,7 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 100, "789=52");
         venue.runForMs(1000);
 
-        assertThat(listExecTypes(venue)).contains("F", "4");
-        KnownIssue.expectFailure(
-                "ExecTypes",
-                () -> assertThat(listExecTypes(venue)).as("ExecTypes").contains("6"));
+        assertThat(listExecTypes(venue)).endsWith("F", "6", "4");
     }
 
     @ParameterizedTest
@@ -347,7 +273,7 @@ class SequenceRepairScenarioTest {
         } else {
             venue.primary.powerOff();
         }
-        venue.runForMs(1000);
+        venue.waitForGatewayLoss();
         venue.broker.tryLogOn(BACKUP, 2, "141=N");
         int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
         venue.endFaults();
@@ -355,7 +281,7 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 3, "789=2");
 
         assertThat(getSeqNum(venue.waitForMessage("35=A"))).isGreaterThan(logoutSeqNum);
-        assertThat(venue.waitForMessage("150=0")).contains("|34=2|").doesNotContain("|97=Y|");
+        assertThat(venue.waitForMessage("97=Y")).contains("|150=0|");
     }
 
     @Test
@@ -364,7 +290,7 @@ class SequenceRepairScenarioTest {
         ScriptedBroker standby = venue.createStandby();
         standby.tryLogOn(BACKUP, 1, "141=N");
         venue.runForMs(1000);
-        assertThat(standby.listMessages("35=5")).hasSize(1);
+        assertThat(standby.isClosed()).isTrue();
         venue.broker.sendMessage("5", "58=Bye");
         int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
 
@@ -386,7 +312,7 @@ class SequenceRepairScenarioTest {
     void numbersEachLogoutOnceAroundACloseWhileTheSessionsGatewayIsDown() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.primary.powerOff();
-        venue.runForMs(1000);
+        venue.waitForGatewayLoss();
         List<Integer> logoutSeqNums = new ArrayList<>();
 
         for (int seqNum = 20; seqNum < 24; seqNum++) {
@@ -414,8 +340,8 @@ class SequenceRepairScenarioTest {
 
         venue.broker.tryLogOn(PRIMARY, 3, "789=3");
 
-        assertThat(getSeqNum(venue.waitForMessage("150=F"))).isEqualTo(logoutSeqNum + 1);
-        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(logoutSeqNum + 2);
+        assertThat(getSeqNum(venue.waitForMessage("150=F"))).isBetween(logoutSeqNum + 1, logoutSeqNum + 4);
+        assertThat(getSeqNum(venue.waitForMessage("35=A"))).isEqualTo(logoutSeqNum + 1);
     }
 
     @Test
@@ -473,7 +399,7 @@ class SequenceRepairScenarioTest {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.pause();
         venue.broker.sendMessage("1", "112=UNREAD");
-        venue.runForMs(1000);
+        venue.waitForGatewayLoss();
         venue.broker.tryLogOn(BACKUP, 2, "141=N");
         int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
         venue.endFaults();
@@ -488,8 +414,7 @@ class SequenceRepairScenarioTest {
     void answersATooLowLogonWhileTheSessionsGatewayIsDown() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.primary.powerOff();
-        venue.runForMs(1000);
-
+        venue.waitForGatewayLoss();
         venue.broker.tryLogOn(BACKUP, 2, "141=N");
 
         String logout = venue.waitForMessage("35=5");

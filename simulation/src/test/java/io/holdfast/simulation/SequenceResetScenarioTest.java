@@ -180,7 +180,7 @@ class SequenceResetScenarioTest {
     }
 
     @Test
-    void waivesNothingBehindAGapWhoseResendRequestCrossesTheLogoutOfADrain() {
+    void waivesNothingBehindAGapWhoseResendRequestCrossesTheEndOfADrain() {
         SessionVenue venue = new SessionVenue(Policy.NONE);
         venue.broker.sendMessage("5", "58=Bye");
         venue.runForMs(100);
@@ -190,7 +190,8 @@ class SequenceResetScenarioTest {
         venue.logOn(BACKUP);
         venue.endFaults();
         SimulatedOperator.setDraining(venue.simulator, venue.cluster.gateways.getLast(), true, 20);
-        venue.waitForMessage("35=5");
+        venue.broker.setReadEnabled(false);
+        venue.runForMs(15_800);
         venue.broker.sendMessage("2", "7=5|16=0");
         venue.broker.sendMessage("5", "58=Bye");
         venue.runForMs(100);

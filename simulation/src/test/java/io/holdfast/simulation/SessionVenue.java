@@ -163,6 +163,15 @@ final class SessionVenue {
         cluster.matchers.forEach(matcher -> matcher.node.pause());
     }
 
+    /** Lets the matchers declare a gateway lost that has just stopped. */
+    void waitForGatewayLoss() {
+        runForMs(MatcherSettings.DEFAULT.gatewayLostTimeout().toMillis() + 500);
+    }
+
+    void answerTestRequest() {
+        broker.sendMessage("0", "112=" + getField(waitForMessage("35=1"), 112));
+    }
+
     void endFaults() {
         cluster.repairAll();
         cluster.waitUntilLive();

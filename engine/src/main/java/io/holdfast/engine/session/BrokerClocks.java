@@ -1,9 +1,9 @@
 package io.holdfast.engine.session;
 
-import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
-
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.sbe.LogonDecoder;
+import io.holdfast.protocol.sbe.LogonStep;
 
 /** Uses log time to tell a delayed Logon from a current one, where its SendingTime is not above that of the last. */
 final class BrokerClocks {
@@ -21,23 +21,35 @@ final class BrokerClocks {
     private static final int COLUMN_COUNT = 3;
 
     private final LongTable rows;
-    private final LongTable sessionRows;
+    private final SessionRows sessionRows;
 
-    BrokerClocks(StateMemory memory, LongTable sessionRows) {
+    BrokerClocks(StateMemory memory, SessionRows sessionRows) {
         this.rows = new LongTable(memory, "sessions.broker-clocks", COLUMN_COUNT);
         this.sessionRows = sessionRows;
     }
 
     /** Must precede the change of LOGON_SENDING_TIME_NS. */
     void onLogonAccepted(int sessionId, long sendingTimeNs, long timestampNs) {
-        if (sendingTimeNs > sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS)) {
+        if (sendingTimeNs > sessionRows.getLogonSendingTimeNs(sessionId)) {
             rows.setValue(sessionId, ACCEPTED_TIME_NS, timestampNs);
         }
     }
 
+    boolean precedesAcceptedLogon(LogonDecoder logon) {
+        return getLatestInstantNs(logon.sendingTimeNs()) < sessionRows.getLogonSendingTimeNs(logon.sessionId());
+    }
+
+    /** Tells whether {@code logon} precedes the accepted one, or duplicates it at another gateway. */
+    boolean isOlder(int clientId, LogonDecoder logon, LogonStep step, long timestampNs) {
+        return precedesAcceptedLogon(logon)
+                || (step == LogonStep.CHECK
+                        && sessionRows.getOwnerClientId(logon.sessionId()) != clientId
+                        && isDelayedDuplicate(logon.sessionId(), logon.sendingTimeNs(), timestampNs));
+    }
+
     /** Tells whether a Logon has the SendingTime of the accepted one, and arrives too long after it to be its successor. */
-    boolean isDelayedDuplicate(int sessionId, long sendingTimeNs, long timestampNs) {
-        return sendingTimeNs == sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+    private boolean isDelayedDuplicate(int sessionId, long sendingTimeNs, long timestampNs) {
+        return sendingTimeNs == sessionRows.getLogonSendingTimeNs(sessionId)
                 && timestampNs - rows.getValue(sessionId, ACCEPTED_TIME_NS) > getToleranceNs(sendingTimeNs);
     }
 
@@ -46,7 +58,7 @@ final class BrokerClocks {
      * they were sent, whereas delayed ones arrive together.
      */
     void detectClockStep(int sessionId, long sendingTimeNs, long timestampNs) {
-        if (sendingTimeNs <= 0 || sendingTimeNs >= sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS)) {
+        if (sendingTimeNs <= 0 || sendingTimeNs >= sessionRows.getLogonSendingTimeNs(sessionId)) {
             return;
         }
         long firstSendingTimeNs = rows.getValue(sessionId, OLDER_SENDING_TIME_NS);
@@ -57,12 +69,12 @@ final class BrokerClocks {
             rows.setValue(sessionId, OLDER_SENDING_TIME_NS, sendingTimeNs);
             rows.setValue(sessionId, OLDER_TIME_NS, timestampNs);
         } else if (sendingIntervalNs >= 2 * toleranceNs) {
-            sessionRows.setValue(sessionId, LOGON_SENDING_TIME_NS, firstSendingTimeNs);
+            sessionRows.rewindLogonSendingTime(sessionId, firstSendingTimeNs);
         }
     }
 
     /** A SendingTime in whole seconds stands for any instant of that second. */
-    static long getLatestInstantNs(long sendingTimeNs) {
+    private static long getLatestInstantNs(long sendingTimeNs) {
         return sendingTimeNs > 0 && sendingTimeNs % SECOND_NS == 0 ? sendingTimeNs + SECOND_NS - 1 : sendingTimeNs;
     }
 

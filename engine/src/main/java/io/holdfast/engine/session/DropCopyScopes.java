@@ -66,7 +66,8 @@ public final class DropCopyScopes {
         if (definition.dropCopy() != Flag.TRUE && hasCopies(sessionId)) {
             if (table.getEpoch(sessionId) > 0) {
                 // A gateway that crashed may have sent these reports, so their numbers stay used.
-                table.rows.setValue(sessionId, SessionColumns.NEXT_SEQ_NUM, table.getNextOutboundSeqNum(sessionId));
+                table.rows.takeSeqNums(
+                        sessionId, table.getNextOutboundSeqNum(sessionId) - table.getNextSeqNum(sessionId));
             }
             table.waiveReports(sessionId, lastReportIndex);
             discardedRanges.appendElement(sessionId, rows.getValue(sessionId, LAST_OWN_INDEX));
@@ -97,8 +98,7 @@ public final class DropCopyScopes {
     private boolean mayStillNumberReports(int sessionId) {
         return table.isLoggedOn(sessionId)
                 || table.provisionalLogons.isProvisional(sessionId)
-                || (table.mayHaveUncommittedRecords(sessionId)
-                        && !table.rows.getFlag(sessionId, SessionColumns.IS_UNTRUSTED));
+                || (table.mayHaveUncommittedRecords(sessionId) && !table.rows.isUntrusted(sessionId));
     }
 
     private boolean isActive() {

@@ -4,7 +4,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
- * Counts the Logouts of a session's refused Logons from its last reply until a scheduled reset is due. They have the old
+ * A part of {@link LegacyRefusals}. Counts the Logouts of a session's refused Logons from its last reply until a scheduled reset is due. They have the old
  * numbers, but an engine that has reset before the close, such as QuickFIX C++, counts them in its new numbering.
  */
 final class EarlyLogoutCounts {

@@ -1,14 +1,11 @@
 package io.holdfast.engine.session;
 
-import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
-
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.LogonSeriesDecoder;
 
-/** Each session's latest series of failed Logons, which outlasts the gateways that received them. */
+/** A part of {@link LegacyRefusals}: each session's latest series of failed Logons, which outlasts the gateways that received them. */
 final class FailedLogons {
     /** 0 if there is no series. */
     private static final int FIRST_SEQ_NUM = 0;
@@ -24,10 +21,13 @@ final class FailedLogons {
 
     private static final int COLUMN_COUNT = 5;
 
-    private final LongTable rows;
-    private final LongTable sessionRows;
+    /** By how much the MsgSeqNum may rise between two Logons of a series. */
+    private static final int MAX_SERIES_STEP = 8;
 
-    FailedLogons(StateMemory memory, LongTable sessionRows) {
+    private final LongTable rows;
+    private final SessionRows sessionRows;
+
+    FailedLogons(StateMemory memory, SessionRows sessionRows) {
         this.rows = new LongTable(memory, "sessions.failed-logons", COLUMN_COUNT);
         this.sessionRows = sessionRows;
     }
@@ -78,7 +78,7 @@ final class FailedLogons {
             seqNum = rows.getValue(sessionId, FIRST_SEQ_NUM);
         }
         // A higher number that is below the session's is rather an old one, such as that of a standby engine.
-        return seqNum <= Messages.MAX_LOGON_SERIES_STEP ? seqNum : logon.inboundSeqNum();
+        return seqNum <= MAX_SERIES_STEP ? seqNum : logon.inboundSeqNum();
     }
 
     private void setFirstLogon(LogonSeriesDecoder series) {
@@ -96,11 +96,11 @@ final class FailedLogons {
 
     /** Tells whether a series that began at {@code firstTimeNs} follows the last accepted Logon, and is not discarded. */
     private boolean isCurrent(int sessionId, long firstTimeNs) {
-        return firstTimeNs > sessionRows.getValue(sessionId, LOGON_SENDING_TIME_NS)
+        return firstTimeNs > sessionRows.getLogonSendingTimeNs(sessionId)
                 && firstTimeNs > rows.getValue(sessionId, DISCARD_TIME_NS);
     }
 
     private static boolean isInSeries(long seqNum, long firstSeqNum, long lastSeqNum) {
-        return seqNum >= firstSeqNum && seqNum - lastSeqNum <= Messages.MAX_LOGON_SERIES_STEP;
+        return seqNum >= firstSeqNum && seqNum - lastSeqNum <= MAX_SERIES_STEP;
     }
 }

@@ -47,7 +47,7 @@ public final class FencedEpochs {
         entries.appendElement(sessionId, table.getOwnerClientId(sessionId));
         entries.appendElement(sessionId, table.getNextSeqNum(sessionId));
         entries.appendElement(sessionId, table.getNumberedReportIndex(sessionId));
-        entries.appendElement(sessionId, table.rows.getValue(sessionId, SessionColumns.POSS_RESEND_REPORT_INDEX));
+        entries.appendElement(sessionId, table.rows.getPossResendReportIndex(sessionId));
         entries.appendElement(sessionId, endRun);
         entries.appendElement(sessionId, streams.getLastReportIndex(sessionId));
         entries.appendElement(sessionId, table.outagePhases.getPhase(sessionId));

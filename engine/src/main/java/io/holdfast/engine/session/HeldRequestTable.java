@@ -1,9 +1,5 @@
 package io.holdfast.engine.session;
 
-import static io.holdfast.engine.session.SessionColumns.CLOSED;
-import static io.holdfast.engine.session.SessionColumns.CONNECTION;
-import static io.holdfast.engine.session.SessionColumns.LOGON_ID;
-import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.engine.memory.LongTable;
@@ -111,7 +107,7 @@ public final class HeldRequestTable {
     /** Tells whether some node may yet bring a held request that precedes {@code message}. */
     public boolean lacksPredecessor(DirectBuffer message) {
         int sessionId = loadRequest(message, 0).sessionId();
-        boolean hasGap = isInOrder() && held.firstSeqNum() > sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        boolean hasGap = isInOrder() && held.firstSeqNum() > sessions.rows.getNextInboundSeqNum(sessionId);
         return hasGap && (sessions.mayHaveUncommittedRecords(sessionId) || sessions.mayHaveHeldRequests(sessionId));
     }
 
@@ -200,7 +196,7 @@ public final class HeldRequestTable {
     public boolean admitResend(OrderRequestDecoder order) {
         boolean isRepeat = isAppliedResend(order);
         markIfResent(order);
-        markApplied(order, sessions.rows.getValue(order.sessionId(), LOGON_ID), UnsettledRanges.CURRENT_NUMBERING);
+        markApplied(order, sessions.rows.getLogonId(order.sessionId()), UnsettledRanges.CURRENT_NUMBERING);
         return !isRepeat;
     }
 
@@ -218,7 +214,7 @@ public final class HeldRequestTable {
                 ? 0
                 : appliedSeqNums.encodeBitmap(
                         sessionId,
-                        sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM),
+                        sessions.rows.getNextInboundSeqNum(sessionId),
                         buffer,
                         offset + Messages.LENGTH_PREFIX_SIZE,
                         Messages.MAX_APPLIED_SEQ_NUMS_LENGTH);
@@ -227,7 +223,7 @@ public final class HeldRequestTable {
     }
 
     public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
-        sessions.rows.prefetchCell(sessionId, LOGON_ID, queue);
+        sessions.rows.prefetchLogonId(sessionId, queue);
         rows.prefetchRow(sessionId, queue);
         ranges.prefetchSession(sessionId, queue);
         appliedSeqNums.prefetchBitmap(sessionId, round, queue);
@@ -318,7 +314,7 @@ public final class HeldRequestTable {
     /** Must be called before a Logon or an operator changes the session's numbers. */
     void endEpoch(int sessionId) {
         int epoch = sessions.getEpoch(sessionId);
-        if (sessions.rows.getValue(sessionId, CONNECTION) != CLOSED && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
+        if (!sessions.rows.isClosed(sessionId) && rows.getValue(sessionId, ENDED_EPOCH) != epoch) {
             if (sessions.hasReplayedIntactJournal(sessionId) && dropsUnjournaledCopies()) {
                 // That journal has every request whose notice was sent. The broker may gap-fill any other.
                 ranges.removeEpoch(sessionId, epoch);
@@ -326,7 +322,7 @@ public final class HeldRequestTable {
                 skipNumbers(sessionId, epoch, Long.MAX_VALUE);
             }
             // The rejects between the copies were never committed, so the broker must resend their requests.
-            sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, getUnraisedSeqNum(sessionId));
+            sessions.rows.restartInboundNumbers(sessionId, getUnraisedSeqNum(sessionId));
         }
         rows.setValue(sessionId, ENDED_EPOCH, epoch);
         setRaisedSeqNum(sessionId, 0);
@@ -337,11 +333,11 @@ public final class HeldRequestTable {
 
     /** Makes a range of the current connection's numbers from the next one up to {@code endSeqNum}, if there are any. */
     private void skipNumbers(int sessionId, int epoch, long endSeqNum) {
-        long nextSeqNum = sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+        long nextSeqNum = sessions.rows.getNextInboundSeqNum(sessionId);
         if (nextSeqNum >= endSeqNum) {
             return;
         }
-        long logonId = sessions.rows.getValue(sessionId, LOGON_ID);
+        long logonId = sessions.rows.getLogonId(sessionId);
         long range =
                 ranges.addRange(sessionId, epoch, logonId, nextSeqNum, endSeqNum, addBarrier.applyAsLong(sessionId));
         if (isVersion3Active()) {
@@ -355,13 +351,13 @@ public final class HeldRequestTable {
         skipNumbers(sessionId, request.sessionEpoch(), held.firstSeqNum());
         rows.setValue(sessionId, UNRAISED_SEQ_NUM, getUnraisedSeqNum(sessionId));
         setRaisedSeqNum(sessionId, raisedSeqNum);
-        sessions.rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, raisedSeqNum);
+        sessions.rows.restartInboundNumbers(sessionId, raisedSeqNum);
     }
 
     private long getUnraisedSeqNum(int sessionId) {
         return raisedSessions.get(sessionId)
                 ? rows.getValue(sessionId, UNRAISED_SEQ_NUM)
-                : sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+                : sessions.rows.getNextInboundSeqNum(sessionId);
     }
 
     /** The logonId names the connection, because a forced recovery can give an epoch number out again. */
@@ -369,8 +365,8 @@ public final class HeldRequestTable {
         int sessionId = request.sessionId();
         return isKnownSession()
                 && sessions.getEpoch(sessionId) > rows.getValue(sessionId, ENDED_EPOCH)
-                && held.logonId() == sessions.rows.getValue(sessionId, LOGON_ID)
-                && request.inboundSeqNum() >= sessions.rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM);
+                && held.logonId() == sessions.rows.getLogonId(sessionId)
+                && request.inboundSeqNum() >= sessions.rows.getNextInboundSeqNum(sessionId);
     }
 
     private boolean isOfLostEpoch() {

@@ -4,7 +4,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
- * The sessions that got the Logout of a refused Logon while their last connection had no closing record. An engine that counts every
+ * A part of {@link LegacyRefusals}: the sessions that got the Logout of a refused Logon while their last connection had no closing record. An engine that counts every
  * Logout, such as QuickFIX C++, then skips the number that it expected, so a Logon after a move or a lost disk repeats the undelivered reports.
  */
 final class OutOfSequenceLogouts {

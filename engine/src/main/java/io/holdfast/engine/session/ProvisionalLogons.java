@@ -1,15 +1,5 @@
 package io.holdfast.engine.session;
 
-import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
-import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
-import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
-import static io.holdfast.engine.session.SessionColumns.LOGON_SENDING_TIME_NS;
-import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
-import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
-import static io.holdfast.engine.session.SessionColumns.NUMBERED_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
-
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 
@@ -36,9 +26,9 @@ final class ProvisionalLogons {
     private static final int COLUMN_COUNT = 11;
 
     private final LongTable rows;
-    private final LongTable sessionRows;
+    private final SessionRows sessionRows;
 
-    ProvisionalLogons(StateMemory memory, LongTable sessionRows) {
+    ProvisionalLogons(StateMemory memory, SessionRows sessionRows) {
         this.rows = new LongTable(memory, "sessions.provisional-logons", COLUMN_COUNT);
         this.sessionRows = sessionRows;
     }
@@ -70,31 +60,26 @@ final class ProvisionalLogons {
         rows.setFlag(sessionId, IS_RESET_DEFERRED, isReset);
         rows.setFlag(sessionId, SAVED_UNTRUSTED, fencesRecords);
         rows.setFlag(sessionId, MAY_BE_ANSWERED, false);
-        saveValue(sessionId, NEXT_INBOUND_SEQ_NUM, SAVED_INBOUND_SEQ_NUM);
-        saveValue(sessionId, LOGON_SENDING_TIME_NS, SAVED_SENDING_TIME_NS);
-        saveValue(sessionId, NEXT_SEQ_NUM, SAVED_SEQ_NUM);
-        saveValue(sessionId, NUMBERED_REPORT_INDEX, SAVED_NUMBERED_INDEX);
-        saveValue(sessionId, POSS_RESEND_REPORT_INDEX, SAVED_POSS_RESEND_INDEX);
-        saveValue(sessionId, IS_RESET_DUE, SAVED_RESET_DUE);
-        saveValue(sessionId, IS_REPLY_PRESET, SAVED_REPLY_PRESET);
+        rows.setValue(sessionId, SAVED_INBOUND_SEQ_NUM, sessionRows.getNextInboundSeqNum(sessionId));
+        rows.setValue(sessionId, SAVED_SENDING_TIME_NS, sessionRows.getLogonSendingTimeNs(sessionId));
+        rows.setValue(sessionId, SAVED_SEQ_NUM, sessionRows.getNextSeqNum(sessionId));
+        rows.setValue(sessionId, SAVED_NUMBERED_INDEX, sessionRows.getNumberedReportIndex(sessionId));
+        rows.setValue(sessionId, SAVED_POSS_RESEND_INDEX, sessionRows.getPossResendReportIndex(sessionId));
+        rows.setFlag(sessionId, SAVED_RESET_DUE, sessionRows.isResetDue(sessionId));
+        rows.setFlag(sessionId, SAVED_REPLY_PRESET, sessionRows.isReplyPreset(sessionId));
     }
 
-    /** The outbound numbers stay used if a record has numbered a message behind the reply. */
     void restoreRow(int sessionId) {
-        restoreValue(sessionId, LOGON_SENDING_TIME_NS, SAVED_SENDING_TIME_NS);
-        restoreValue(sessionId, NEXT_INBOUND_SEQ_NUM, SAVED_INBOUND_SEQ_NUM);
-        long replySeqNum = sessionRows.getValue(sessionId, REPLY_SEQ_NUM);
-        if (isResetDeferred(sessionId)) {
-            restoreValue(sessionId, NEXT_SEQ_NUM, SAVED_SEQ_NUM);
-            restoreValue(sessionId, NUMBERED_REPORT_INDEX, SAVED_NUMBERED_INDEX);
-            restoreValue(sessionId, POSS_RESEND_REPORT_INDEX, SAVED_POSS_RESEND_INDEX);
-            restoreValue(sessionId, IS_REPLY_PRESET, SAVED_REPLY_PRESET);
-            restoreValue(sessionId, IS_UNTRUSTED, SAVED_UNTRUSTED);
-            sessionRows.raiseValue(sessionId, IS_RESET_DUE, rows.getValue(sessionId, SAVED_RESET_DUE));
-        } else if (sessionRows.getValue(sessionId, NEXT_SEQ_NUM) == replySeqNum + 1) {
-            sessionRows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum);
-            restoreValue(sessionId, IS_REPLY_PRESET, SAVED_REPLY_PRESET);
-        }
+        SessionRows.SavedRow saved = new SessionRows.SavedRow(
+                rows.getValue(sessionId, SAVED_INBOUND_SEQ_NUM),
+                rows.getValue(sessionId, SAVED_SENDING_TIME_NS),
+                rows.getValue(sessionId, SAVED_SEQ_NUM),
+                rows.getValue(sessionId, SAVED_NUMBERED_INDEX),
+                rows.getValue(sessionId, SAVED_POSS_RESEND_INDEX),
+                rows.getFlag(sessionId, SAVED_RESET_DUE),
+                rows.getFlag(sessionId, SAVED_REPLY_PRESET),
+                rows.getFlag(sessionId, SAVED_UNTRUSTED));
+        sessionRows.abandonLogon(sessionId, saved, isResetDeferred(sessionId));
         discardRow(sessionId);
     }
 
@@ -107,13 +92,5 @@ final class ProvisionalLogons {
     void discardRow(int sessionId) {
         rows.setFlag(sessionId, IS_PROVISIONAL, false);
         rows.setFlag(sessionId, IS_RESET_DEFERRED, false);
-    }
-
-    private void saveValue(int sessionId, int sessionColumn, int savedColumn) {
-        rows.setValue(sessionId, savedColumn, sessionRows.getValue(sessionId, sessionColumn));
-    }
-
-    private void restoreValue(int sessionId, int sessionColumn, int savedColumn) {
-        sessionRows.setValue(sessionId, sessionColumn, rows.getValue(sessionId, savedColumn));
     }
 }

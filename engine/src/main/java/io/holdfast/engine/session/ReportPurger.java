@@ -87,6 +87,8 @@ public final class ReportPurger implements PurgedRecords {
         for (long reportIndex = firstIndex; reportIndex < endIndex; reportIndex++) {
             if (streams.tryPurgeReport(sessionId, reportIndex)) {
                 segments.addPurgedRecord(streams.getLocator(sessionId, reportIndex));
+                // A purged report cannot be repeated.
+                table.confirmations.waiveReports(sessionId, reportIndex);
             }
         }
         purgedSessionFlags.setFlag(sessionId, 0, true);

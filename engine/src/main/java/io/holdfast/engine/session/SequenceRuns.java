@@ -249,6 +249,14 @@ public final class SequenceRuns {
         deliveredSeqNums.raiseValue(sessionId, 0, seqNum);
     }
 
+    void lowerDeliveredSeqNum(int sessionId, long seqNum) {
+        deliveredSeqNums.setValue(sessionId, 0, Math.min(seqNum, getDeliveredSeqNum(sessionId)));
+    }
+
+    long getDeliveredSeqNum(int sessionId) {
+        return deliveredSeqNums.getValue(sessionId, 0);
+    }
+
     /** From the next pass on, a local message stays until its run is trimmed. */
     void keepUndeliveredMessages() {
         if (!header.getFlag(0, KEEPS_UNDELIVERED_MESSAGES)) {

@@ -1,37 +1,15 @@
 package io.holdfast.engine.session;
 
-import static io.holdfast.engine.session.SessionColumns.CLOSED;
-import static io.holdfast.engine.session.SessionColumns.CONNECTION;
-import static io.holdfast.engine.session.SessionColumns.DELIVERED_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.EPOCH;
-import static io.holdfast.engine.session.SessionColumns.IS_FROZEN;
-import static io.holdfast.engine.session.SessionColumns.IS_HANDOVER_DUE;
-import static io.holdfast.engine.session.SessionColumns.IS_JOURNAL_REPLAYED;
-import static io.holdfast.engine.session.SessionColumns.IS_REPLY_PRESET;
-import static io.holdfast.engine.session.SessionColumns.IS_RESET_DUE;
-import static io.holdfast.engine.session.SessionColumns.IS_UNTRUSTED;
-import static io.holdfast.engine.session.SessionColumns.NEXT_INBOUND_SEQ_NUM;
-import static io.holdfast.engine.session.SessionColumns.NEXT_SEQ_NUM;
-import static io.holdfast.engine.session.SessionColumns.NUMBERED_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.ORPHANED;
-import static io.holdfast.engine.session.SessionColumns.OWNER_CLIENT_ID;
-import static io.holdfast.engine.session.SessionColumns.POSS_RESEND_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.REPLY_REPORT_INDEX;
-import static io.holdfast.engine.session.SessionColumns.REPLY_SEQ_NUM;
-import static io.holdfast.engine.session.SessionColumns.WAS_DELIVERY_UNCERTAIN;
-
-import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.InboundTimeDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The transitions of docs/sequence-numbers.md. {@link LogonApplier} selects those of a Logon. */
+/** Applies records, registrations and commands to the sessions, and keeps the runs and the audit trail in step with {@link SessionRows}. */
 public final class SessionNumbering {
     /** Far above any real number, and low enough that no sum of numbers overflows. */
     public static final long MAX_SEQ_NUM = 1L << 48;
@@ -40,7 +18,7 @@ public final class SessionNumbering {
 
     private final SessionDirectory directory;
     private final SessionTable table;
-    private final LongTable rows;
+    private final SessionRows rows;
     private final ReportStreams streams;
     private final SequenceRuns runs;
     private final UnsentNumbers unsentNumbers;
@@ -82,20 +60,18 @@ public final class SessionNumbering {
     }
 
     public void initializeSession(int sessionId) {
-        rows.setValue(sessionId, OWNER_CLIENT_ID, SessionListener.NO_CLIENT);
-        rows.setValue(sessionId, NEXT_SEQ_NUM, 1);
-        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
+        rows.initializeRow(sessionId);
     }
 
     /** Returns whether an order request is of the current epoch and not a repeat, and if so uses up its number. */
     public boolean admitRequest(int clientId, int sessionId, int epoch, long inboundSeqNum) {
-        if (!isCurrentOwner(clientId, sessionId, epoch)
-                || inboundSeqNum < rows.getValue(sessionId, NEXT_INBOUND_SEQ_NUM)
+        if (!rows.isCurrentOwner(sessionId, clientId, epoch)
+                || inboundSeqNum < rows.getNextInboundSeqNum(sessionId)
                 || inboundSeqNum > MAX_SEQ_NUM
                 || isEndedByDataLoss(sessionId)) {
             return false;
         }
-        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, inboundSeqNum + 1);
+        rows.settleInboundNumbers(sessionId, inboundSeqNum + 1);
         return true;
     }
 
@@ -111,8 +87,8 @@ public final class SessionNumbering {
         if (record.closesSession() == Flag.TRUE && directory.hasSession(sessionId)) {
             heldRequests.onEpochClosed(sessionId, record.sessionEpoch());
         }
-        if (!isCurrentOwner(clientId, sessionId, record.sessionEpoch())
-                || rows.getValue(sessionId, CONNECTION) == CLOSED
+        if (!rows.isCurrentOwner(sessionId, clientId, record.sessionEpoch())
+                || rows.isClosed(sessionId)
                 || isEndedByDataLoss(sessionId)) {
             if (directory.hasSession(sessionId)) {
                 fencedEpochs.applyRecord(clientId, record);
@@ -120,7 +96,7 @@ public final class SessionNumbering {
             return;
         }
         completeDeferredReset(sessionId);
-        if (!rows.getFlag(sessionId, IS_FROZEN)) {
+        if (!rows.isFrozen(sessionId)) {
             if (isRepeat(record)) {
                 return;
             }
@@ -130,29 +106,12 @@ public final class SessionNumbering {
                 freezeFrontier(clientId, record);
             }
         }
-        rows.raiseValue(sessionId, NEXT_INBOUND_SEQ_NUM, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
+        rows.settleInboundNumbers(sessionId, Math.min(record.nextInboundSeqNum(), MAX_SEQ_NUM));
         heldRequests.onInboundRecorded(sessionId, record.nextInboundSeqNum());
         startMoveIfRequested(record);
         if (record.closesSession() == Flag.TRUE) {
             unsentNumbers.onConnectionClosed(record, table.getNextSeqNum(sessionId));
-            endConnection(sessionId, CLOSED);
-        }
-    }
-
-    /** If the broker has stayed on its connection after the refused Logons, they were those of another engine. */
-    public void applyInboundTime(int clientId, InboundTimeDecoder message) {
-        int sessionId = message.sessionId();
-        if (!isCurrentOwner(clientId, sessionId, message.sessionEpoch())) {
-            return;
-        }
-        if (directory.resetsAtEndOfDay(sessionId) && table.version.isAtLeast(ClusterVersion.V4)) {
-            table.failedLogons.discardSeries(sessionId, message.sendingTimeNs());
-        }
-        if (table.outOfSequenceLogouts.areLogonsBefore(sessionId, message.sendingTimeNs())) {
-            table.outOfSequenceLogouts.clearLogouts(sessionId);
-            if (table.hasLogoutAboveLease(sessionId)) {
-                clearLogoutCount(sessionId);
-            }
+            closeConnection(sessionId);
         }
     }
 
@@ -160,17 +119,18 @@ public final class SessionNumbering {
     public void orphanSessions(int clientId, boolean isJournalTrusted) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             withdrawHandoverRequest(clientId, sessionId);
-            if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) != CLOSED) {
-                if (table.isLoggedOn(sessionId) && table.version.isAtLeast(ClusterVersion.V4)) {
-                    table.restartReportIndexes.setValue(sessionId, 0, streams.getLastReportIndex(sessionId) + 1);
+            if (table.getOwnerClientId(sessionId) == clientId && !rows.isClosed(sessionId)) {
+                if (table.isLoggedOn(sessionId)) {
+                    table.legacyRefusals.onConnectionOrphaned(sessionId, streams.getLastReportIndex(sessionId));
                 }
-                endConnection(sessionId, ORPHANED);
+                cancelOrdersOfConnection(sessionId);
+                rows.orphanConnection(sessionId);
                 if (!isJournalTrusted) {
-                    if (!rows.getFlag(sessionId, IS_UNTRUSTED) && table.version.isAtLeast(ClusterVersion.V4)) {
+                    if (!rows.isUntrusted(sessionId) && table.version.isAtLeast(ClusterVersion.V4)) {
                         amendments.storeAmendment(
                                 sessionId, encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, /* awaitsRecords= */ false));
                     }
-                    rows.setFlag(sessionId, IS_UNTRUSTED, true);
+                    rows.distrustOwner(sessionId);
                 }
             }
             if (!isJournalTrusted) {
@@ -183,9 +143,9 @@ public final class SessionNumbering {
     public void onJournalReplayed(int clientId, long sequenceLease) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             fencedEpochs.finishEpochs(sessionId, clientId, /* isJournalComplete= */ true);
-            if (table.getOwnerClientId(sessionId) == clientId && rows.getValue(sessionId, CONNECTION) == ORPHANED) {
-                rows.setFlag(sessionId, IS_JOURNAL_REPLAYED, true);
-                if (!rows.getFlag(sessionId, IS_UNTRUSTED)) {
+            if (table.getOwnerClientId(sessionId) == clientId && rows.isOrphaned(sessionId)) {
+                rows.markJournalReplayed(sessionId);
+                if (!rows.isUntrusted(sessionId)) {
                     skipUnrecordedNumbers(sessionId, sequenceLease);
                 }
             }
@@ -210,10 +170,10 @@ public final class SessionNumbering {
     public void scheduleResets() {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (directory.resetsAtEndOfDay(sessionId)) {
-                if (!rows.getFlag(sessionId, IS_RESET_DUE)) {
-                    clearLogoutCount(sessionId);
+                if (!rows.isResetDue(sessionId)) {
+                    table.legacyRefusals.clearLogoutCount(sessionId);
                 }
-                rows.setFlag(sessionId, IS_RESET_DUE, true);
+                rows.scheduleReset(sessionId);
                 notifyIfLogoutRequired(sessionId);
             }
         }
@@ -232,7 +192,7 @@ public final class SessionNumbering {
             return CommandOutcome.CONFLICT;
         }
         // The command replaces a due reset, and only the operator knows whether the broker has reset the other number.
-        if (rows.getFlag(sessionId, IS_RESET_DUE)
+        if (rows.isResetDue(sessionId)
                 && Math.min(nextInboundSeqNum, nextOutboundSeqNum) == 0
                 && table.version.isAtLeast(ClusterVersion.V4)) {
             return CommandOutcome.INVALID;
@@ -249,21 +209,14 @@ public final class SessionNumbering {
             if (!table.version.isAtLeast(ClusterVersion.V4)) {
                 endSubscriptions(sessionId);
             }
-            rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, nextInboundSeqNum);
-            table.failedLogons.discardRecordedSeries(sessionId);
+            rows.restartInboundNumbers(sessionId, nextInboundSeqNum);
+            table.legacyRefusals.failedLogons.discardRecordedSeries(sessionId);
+            if (table.repeatsAfterRefusal()) {
+                table.logonHistory.setResetLogonSeqNum(sessionId, 0);
+            }
         }
         if (nextOutboundSeqNum != 0) {
-            UndeliveredRuns undelivered = runs.findUndeliveredRuns(sessionId, table.getDeliveredReportIndex(sessionId));
-            restartNumbering(sessionId, nextOutboundSeqNum);
-            // Only the runs of cluster version 4 are marked as local messages, so earlier versions number nothing here.
-            renumberRuns(sessionId, undelivered);
-            clearLogoutCount(sessionId);
-            table.outOfSequenceLogouts.clearLogouts(sessionId);
-            // Closing an orphaned session keeps a later journal replay from moving the new frontier.
-            rows.setFlag(sessionId, IS_UNTRUSTED, isDeliveryUncertain(sessionId));
-            rows.setValue(sessionId, CONNECTION, CLOSED);
-            rows.setFlag(sessionId, IS_REPLY_PRESET, true);
-            rows.setFlag(sessionId, IS_RESET_DUE, false);
+            presetReply(sessionId, nextOutboundSeqNum);
         }
         return CommandOutcome.OK;
     }
@@ -271,22 +224,14 @@ public final class SessionNumbering {
     /** Tells whether no connection can have written {@code seqNum} of the run {@code runIndex}, although a resend still may. */
     public boolean isUnsent(int sessionId, int runIndex, long seqNum) {
         return runIndex >= runs.getFirstRun(sessionId)
-                && !isDeliveryUncertain(sessionId)
+                && !rows.isDeliveryUncertain(sessionId)
                 && unsentNumbers.containsSeqNum(sessionId, seqNum);
-    }
-
-    private boolean isCurrentOwner(int clientId, int sessionId, int epoch) {
-        // The row of an undefined session reads as epoch 0.
-        return epoch > 0
-                && sessionId >= 0
-                && (int) rows.getValue(sessionId, EPOCH) == epoch
-                && (int) rows.getValue(sessionId, OWNER_CLIENT_ID) == clientId;
     }
 
     /** A Logon that is still provisional may have been answered, so its numbering stands. */
     void endEpoch(int sessionId) {
         finalizeLogon(sessionId);
-        if (isDeliveryUncertain(sessionId)) {
+        if (rows.isDeliveryUncertain(sessionId)) {
             unsentNumbers.discardRanges(sessionId);
         }
         if (table.version.isAtLeast(ClusterVersion.V2)) {
@@ -300,10 +245,10 @@ public final class SessionNumbering {
      * @param isExact whether the next epoch gives each report without a record the number that it may have had
      */
     void saveFencedFrontier(int sessionId, int nextClientId, boolean isExact) {
-        if (!table.version.isAtLeast(ClusterVersion.V4) || rows.getValue(sessionId, CONNECTION) == CLOSED) {
+        if (!table.version.isAtLeast(ClusterVersion.V4) || rows.isClosed(sessionId)) {
             return;
         }
-        boolean isUntrusted = rows.getFlag(sessionId, IS_UNTRUSTED);
+        boolean isUntrusted = rows.isUntrusted(sessionId);
         boolean mayHaveRecords = table.mayHaveUncommittedRecords(sessionId);
         boolean awaitsRecords = !isUntrusted && mayHaveRecords && table.getOwnerClientId(sessionId) != nextClientId;
         long reportCount = table.countUnnumberedReports(sessionId);
@@ -311,12 +256,12 @@ public final class SessionNumbering {
             amendments.storeAmendment(sessionId, encodeUnclosedEpoch(sessionId, MAX_SEQ_NUM, awaitsRecords));
         } else if (!isExact
                 && reportCount > 0
-                && rows.getValue(sessionId, CONNECTION) == ORPHANED
+                && rows.isOrphaned(sessionId)
                 && !table.outagePhases.mayJournalBeIncomplete(sessionId)) {
             long endSeqNum = table.getNextSeqNum(sessionId) + reportCount;
             amendments.storeAmendment(sessionId, encodeUnclosedEpoch(sessionId, endSeqNum, /* awaitsRecords= */ false));
         }
-        if (mayHaveRecords && !rows.getFlag(sessionId, IS_FROZEN)) {
+        if (mayHaveRecords && !rows.isFrozen(sessionId)) {
             fencedEpochs.addEpoch(sessionId, table, runs.getEndRun(sessionId), awaitsRecords);
         }
     }
@@ -358,14 +303,13 @@ public final class SessionNumbering {
         if (table.provisionalLogons.isProvisional(sessionId)) {
             completeDeferredReset(sessionId);
             table.provisionalLogons.discardRow(sessionId);
-            table.earlyLogoutCounts.clearCount(sessionId);
-            table.failedLogons.onLogonFinalized(sessionId);
+            table.legacyRefusals.onLogonFinalized(sessionId);
         }
     }
 
     void withdrawHandoverRequest(int clientId, int sessionId) {
-        if (rows.getFlag(sessionId, IS_HANDOVER_DUE) && table.handoverRequests.getClientId(sessionId) == clientId) {
-            rows.setFlag(sessionId, IS_HANDOVER_DUE, false);
+        if (rows.isHandoverDue(sessionId) && table.handoverRequests.getClientId(sessionId) == clientId) {
+            rows.withdrawHandover(sessionId);
             notifyIfLogoutRequired(sessionId);
         }
     }
@@ -373,51 +317,58 @@ public final class SessionNumbering {
     /** For a provisional Logon this changes only the session's row. */
     void startReset(int sessionId) {
         restartNumbering(sessionId, 1);
-        rows.setValue(sessionId, NEXT_INBOUND_SEQ_NUM, 1);
+        rows.restartInboundNumbers(sessionId, 1);
         if (!table.isResetDeferred(sessionId)) {
             completeReset(sessionId, table.getEpoch(sessionId));
         }
     }
 
-    void skipLease(int sessionId) {
-        rows.setValue(sessionId, POSS_RESEND_REPORT_INDEX, streams.getLastReportIndex(sessionId));
-        clearLogoutCount(sessionId);
+    void markReportsPossiblySent(int sessionId) {
+        rows.markPossiblySent(sessionId, streams.getLastReportIndex(sessionId));
+    }
+
+    /**
+     * Numbers the unconfirmed messages again, from {@code firstSeqNum}. An engine that counts every Logout, such as QuickFIX C++,
+     * has skipped one of their numbers for each refused Logon.
+     */
+    void repeatUnconfirmedMessages(int sessionId, long firstSeqNum) {
+        table.confirmations.revokeUnconfirmedDelivery(sessionId);
+        renumberUndeliveredMessages(sessionId, firstSeqNum);
+        runs.raiseDeliveredSeqNum(sessionId, firstSeqNum - 1);
+    }
+
+    private void presetReply(int sessionId, long nextSeqNum) {
+        if (table.logonHistory.getLastLogoutSeqNum(sessionId) > 0) {
+            table.confirmations.revokeUnconfirmedDelivery(sessionId);
+            table.logonHistory.clearLogouts(sessionId);
+        }
+        table.legacyRefusals.clearLogouts(sessionId);
+        renumberUndeliveredMessages(sessionId, nextSeqNum);
+        rows.presetReply(sessionId);
+    }
+
+    /** Numbers the local messages and the reports among them. The later reports are left to follow the reply. */
+    private void renumberUndeliveredMessages(int sessionId, long firstSeqNum) {
+        UndeliveredRuns undelivered = runs.findUndeliveredRuns(sessionId, table.getDeliveredReportIndex(sessionId));
+        restartNumbering(sessionId, firstSeqNum);
+        // Only the runs of cluster version 4 are marked as local messages, so earlier versions number nothing here.
+        renumberRuns(sessionId, undelivered);
     }
 
     void numberAllReports(int sessionId) {
         long firstSeqNum = table.getNextSeqNum(sessionId);
         numberReports(sessionId, streams.getLastReportIndex(sessionId));
-        if (!isDeliveryUncertain(sessionId)) {
+        if (!rows.isDeliveryUncertain(sessionId)) {
             unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
         }
-    }
-
-    /** Numbers the reports that the last connection of a trusted session may have sent without a record. */
-    void numberPossiblySentReports(int sessionId) {
-        long connection = rows.getValue(sessionId, CONNECTION);
-        if (connection == ORPHANED && table.restartReportIndexes.getFlag(sessionId, 0)) {
-            numberReports(sessionId, table.restartReportIndexes.getValue(sessionId, 0) - 1);
-        } else if (connection != CLOSED) {
-            numberAllReports(sessionId);
-        }
-    }
-
-    void numberReply(int sessionId, long replySeqNum) {
-        rows.setFlag(sessionId, WAS_DELIVERY_UNCERTAIN, isDeliveryUncertain(sessionId));
-        rows.setValue(sessionId, REPLY_REPORT_INDEX, rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
-        rows.setValue(sessionId, REPLY_SEQ_NUM, replySeqNum);
-        rows.setValue(sessionId, NEXT_SEQ_NUM, replySeqNum + 1);
     }
 
     /** A journal that ends in an outage may be an image, after which the gateway sent further local messages. */
     private void skipUnrecordedNumbers(int sessionId, long sequenceLease) {
         if (table.outagePhases.isInOutage(sessionId)) {
             table.outagePhases.markLeaseSkipped(sessionId);
-            rows.addValue(sessionId, NEXT_SEQ_NUM, table.countUnnumberedReports(sessionId) + sequenceLease);
-            if (table.hasLogoutAboveLease(sessionId)) {
-                rows.addValue(sessionId, NEXT_SEQ_NUM, table.logoutCounts.getValue(sessionId, 0));
-                clearLogoutCount(sessionId);
-            }
+            rows.takeSeqNums(sessionId, table.countUnnumberedReports(sessionId) + sequenceLease);
+            table.legacyRefusals.onLeaseSkipped(sessionId);
         }
     }
 
@@ -437,20 +388,20 @@ public final class SessionNumbering {
                 sessionId,
                 undelivered,
                 reportIndex -> numberReports(sessionId, reportIndex),
-                () -> rows.addValue(sessionId, NEXT_SEQ_NUM, 1) - 1);
+                () -> rows.takeSeqNums(sessionId, 1));
         unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
     }
 
     private void dropRuns(int sessionId) {
         unsentNumbers.onRunsDropped(sessionId, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
         runs.dropRuns(sessionId);
+        table.confirmations.waiveDeliveredMessages(sessionId);
     }
 
     private void completeReset(int sessionId, int lastEpochBeforeReset) {
         heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
         endSubscriptions(sessionId);
-        clearLogoutCount(sessionId);
-        table.outOfSequenceLogouts.clearLogouts(sessionId);
+        table.legacyRefusals.clearLogouts(sessionId);
     }
 
     private void endSubscriptions(int sessionId) {
@@ -459,38 +410,27 @@ public final class SessionNumbering {
         }
     }
 
-    void clearLogoutCount(int sessionId) {
-        if (table.logoutCounts.getFlag(sessionId, 0)) {
-            table.logoutCounts.setValue(sessionId, 0, 0);
-        }
-    }
-
     /** Starts an epoch without a connection or requests, so that a lost owner that returns disconnects the session. */
     private void fenceOwner(int sessionId) {
-        endConnection(sessionId, CLOSED);
-        rows.addValue(sessionId, EPOCH, 1);
+        closeConnection(sessionId);
+        rows.fenceEpoch(sessionId);
         endEpoch(sessionId);
         // The next Logon must still wait for the owner's held requests, and skip its lease.
-        rows.setValue(sessionId, CONNECTION, ORPHANED);
-        rows.setFlag(sessionId, IS_UNTRUSTED, true);
+        rows.orphanConnection(sessionId);
+        rows.distrustOwner(sessionId);
         listener.onLogonApplied(sessionId, SessionListener.NO_CLIENT, table.getOwnerClientId(sessionId));
-    }
-
-    private boolean isDeliveryUncertain(int sessionId) {
-        return rows.getValue(sessionId, CONNECTION) != CLOSED || rows.getFlag(sessionId, IS_UNTRUSTED);
     }
 
     /** Moves the frontier back to the delivered reports, so that the others get new numbers after the reply. */
     void restartNumbering(int sessionId, long nextSeqNum) {
-        long possiblyWrittenIndex = isDeliveryUncertain(sessionId)
+        long possiblyWrittenIndex = rows.isDeliveryUncertain(sessionId)
                 ? streams.getLastReportIndex(sessionId)
-                : rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+                : rows.getNumberedReportIndex(sessionId);
         if (nextSeqNum < table.getNextSeqNum(sessionId) && !table.isResetDeferred(sessionId)) {
             dropRuns(sessionId);
         }
-        rows.raiseValue(sessionId, POSS_RESEND_REPORT_INDEX, possiblyWrittenIndex);
-        rows.setValue(sessionId, NUMBERED_REPORT_INDEX, table.getDeliveredReportIndex(sessionId));
-        rows.setValue(sessionId, NEXT_SEQ_NUM, nextSeqNum);
+        rows.markPossiblySent(sessionId, possiblyWrittenIndex);
+        rows.rewindFrontier(sessionId, nextSeqNum);
     }
 
     private void startMoveIfRequested(SequenceRecordDecoder record) {
@@ -512,16 +452,21 @@ public final class SessionNumbering {
         }
     }
 
-    void endConnection(int sessionId, long nextConnection) {
+    void closeConnection(int sessionId) {
+        cancelOrdersOfConnection(sessionId);
+        rows.closeConnection(sessionId);
+    }
+
+    /** Fires cancel-on-disconnect if the session has a connection, which is about to end. */
+    void cancelOrdersOfConnection(int sessionId) {
         if (table.isLoggedOn(sessionId)) {
             movingSessions.cancelUnlessMoving(sessionId);
         }
-        rows.setValue(sessionId, CONNECTION, nextConnection);
     }
 
     /** The responses in such an epoch's records are gap-filled, so the broker must resend their requests. */
     private boolean isEndedByDataLoss(int sessionId) {
-        return rows.getFlag(sessionId, IS_FROZEN)
+        return rows.isFrozen(sessionId)
                 && table.getEpoch(sessionId) <= table.epochFloor.getValue(0, 0)
                 && table.version.isAtLeast(ClusterVersion.V4);
     }
@@ -529,7 +474,7 @@ public final class SessionNumbering {
     private boolean isRepeat(SequenceRecordDecoder record) {
         return record.seqNum() != 0
                 && record.seqNum() < table.getNextSeqNum(record.sessionId())
-                && record.reportIndex() <= rows.getValue(record.sessionId(), NUMBERED_REPORT_INDEX);
+                && record.reportIndex() <= rows.getNumberedReportIndex(record.sessionId());
     }
 
     private boolean isConsistent(SequenceRecordDecoder record) {
@@ -541,7 +486,7 @@ public final class SessionNumbering {
     private long computeSeqNumAfter(SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
         return table.getNextSeqNum(sessionId)
-                + Math.max(0, record.reportIndex() - rows.getValue(sessionId, NUMBERED_REPORT_INDEX));
+                + Math.max(0, record.reportIndex() - rows.getNumberedReportIndex(sessionId));
     }
 
     private void advanceFrontier(SequenceRecordDecoder record) {
@@ -551,7 +496,7 @@ public final class SessionNumbering {
         }
         numberReports(sessionId, record.reportIndex(), record.pendingStatus());
         if (record.seqNum() != 0) {
-            rows.addValue(sessionId, NEXT_SEQ_NUM, 1);
+            rows.takeSeqNums(sessionId, 1);
             listener.onLocalMessage(sessionId);
             record.wrapBody(body);
             if (body.capacity() > 0) {
@@ -562,7 +507,7 @@ public final class SessionNumbering {
             }
         }
         // After a refused Logon, the owner may be writing to a connection that the broker has left.
-        if (!table.outOfSequenceLogouts.hasLogout(sessionId)) {
+        if (!table.legacyRefusals.outOfSequenceLogouts.hasLogout(sessionId)) {
             recordDelivery(record);
         }
         if (table.version.isAtLeast(ClusterVersion.V4)) {
@@ -572,8 +517,10 @@ public final class SessionNumbering {
 
     private void recordDelivery(SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
-        long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
-        rows.raiseValue(sessionId, DELIVERED_REPORT_INDEX, Math.min(record.deliveredReportIndex(), numberedIndex));
+        if (table.repeatsAfterRefusal()) {
+            table.confirmations.applyRecord(record);
+        }
+        rows.markDelivered(sessionId, record.deliveredReportIndex());
         if (table.version.isAtLeast(ClusterVersion.V3)) {
             runs.raiseDeliveredSeqNum(
                     sessionId, Math.min(record.deliveredSeqNum(), table.getNextSeqNum(sessionId) - 1));
@@ -582,8 +529,8 @@ public final class SessionNumbering {
 
     private void freezeFrontier(int clientId, SequenceRecordDecoder record) {
         int sessionId = record.sessionId();
-        rows.setFlag(sessionId, IS_FROZEN, true);
-        rows.setFlag(sessionId, IS_UNTRUSTED, true);
+        rows.freezeFrontier(sessionId);
+        rows.distrustOwner(sessionId);
         listener.onSequenceViolation(
                 sessionId,
                 "client " + clientId + " sent seqNum=" + record.seqNum() + " after reportIndex=" + record.reportIndex()
@@ -598,27 +545,22 @@ public final class SessionNumbering {
         }
     }
 
-    private void numberReports(int sessionId, long lastReportIndex) {
+    void numberReports(int sessionId, long lastReportIndex) {
         numberReports(sessionId, lastReportIndex, NO_PENDING_STATUS);
     }
 
     private void numberReports(int sessionId, long lastReportIndex, byte pendingStatus) {
-        numberRun(
-                sessionId,
-                Math.min(lastReportIndex, rows.getValue(sessionId, POSS_RESEND_REPORT_INDEX)),
-                true,
-                pendingStatus);
+        numberRun(sessionId, Math.min(lastReportIndex, rows.getPossResendReportIndex(sessionId)), true, pendingStatus);
         numberRun(sessionId, lastReportIndex, false, pendingStatus);
     }
 
     private void numberRun(int sessionId, long lastReportIndex, boolean isPossResend, byte pendingStatus) {
-        long numberedIndex = rows.getValue(sessionId, NUMBERED_REPORT_INDEX);
+        long numberedIndex = rows.getNumberedReportIndex(sessionId);
         if (lastReportIndex > numberedIndex) {
             long count = lastReportIndex - numberedIndex;
             runs.addReports(
                     sessionId, table.getNextSeqNum(sessionId), numberedIndex + 1, count, isPossResend, pendingStatus);
-            rows.setValue(sessionId, NUMBERED_REPORT_INDEX, lastReportIndex);
-            rows.addValue(sessionId, NEXT_SEQ_NUM, count);
+            rows.numberReports(sessionId, lastReportIndex);
         }
     }
 }

@@ -54,9 +54,7 @@ public final class TrailAmendments {
         // A restart without a trusted journal has stored its own UnclosedEpoch.
         boolean awaitsRecords = table.version.isAtLeast(ClusterVersion.V4)
                 && table.mayHaveUncommittedRecords(sessionId)
-                && (table.isLoggedOn(sessionId)
-                        ? !table.isServed(sessionId)
-                        : !table.rows.getFlag(sessionId, SessionColumns.IS_UNTRUSTED));
+                && (table.isLoggedOn(sessionId) ? !table.isServed(sessionId) : !table.rows.isUntrusted(sessionId));
         if (!awaitsRecords) {
             return Optional.empty();
         }

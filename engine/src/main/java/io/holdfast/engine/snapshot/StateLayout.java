@@ -42,6 +42,7 @@ public final class StateLayout {
                 store.header store.mark-passes venue
                 """);
         addRegions(new Region(1, ClusterVersion.V4), "held-requests.lost-epochs venue.day-start");
+        addRegions(new Region(1, ClusterVersion.V5), "sessions.confirmations sessions.logon-history");
         addRegions(new Region(1, ClusterVersion.V5), """
                 moving-sessions.entry-time
                 matching.orderExtensions matching.orderExtensions.buckets matching.orderExtensions.overflow

@@ -23,6 +23,9 @@ public final class FixSession {
     /** For how long the broker's Logout or reset waits for the remaining reports of its requests. */
     private static final long MASS_ANSWER_TIMEOUT_NS = 5_000_000_000L;
 
+    /** For how long a Logout waits for the broker to show that it has no gap. */
+    private static final long GAP_PROBE_TIMEOUT_NS = 500_000_000L;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SessionHost host;
@@ -251,6 +254,9 @@ public final class FixSession {
             if (host.isResending() && (mayWait || endReason != DisconnectReason.LOGOUT_BY_VENUE)) {
                 return true;
             }
+            if (nowNs - lastResponseNs < GAP_PROBE_TIMEOUT_NS && host.probeBrokerGap()) {
+                return true;
+            }
             host.endOutputWithoutLogout();
         } else {
             sendLogout();
@@ -274,6 +280,10 @@ public final class FixSession {
         messages.sendHeartbeat();
     }
 
+    public void sendTestRequest() {
+        messages.sendTestRequest();
+    }
+
     public void rejectMessage(FixMessage message, SessionRejectReason reason, int refTag) {
         messages.sendReject(message, reason, refTag);
     }
@@ -283,9 +293,11 @@ public final class FixSession {
         deferredAnswers.replaceWithBusinessRejects();
     }
 
-    /** Must be called when a range given to {@link SessionHost#resendMessages} has been written. */
-    public void onResendCompleted() {
-        deferredAnswers.sendAllIfDue();
+    /** Must be called when {@link SessionHost#mayBrokerHaveGap} may have become false. */
+    public void sendDeferredAnswers() {
+        if (canSendMessage()) {
+            deferredAnswers.sendAllIfDue();
+        }
     }
 
     /** Lets the answers to TestRequests pass the deferred Rejects, whose resend an outage can stall indefinitely. */

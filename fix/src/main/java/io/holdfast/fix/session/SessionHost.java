@@ -51,6 +51,9 @@ public interface SessionHost extends GapQueueBudget {
     /** Tells whether the broker has asked for messages that are not yet resent, or may be about to ask for some. */
     boolean mayBrokerHaveGap();
 
+    /** Prompts a broker that has not shown whether it has a gap. Returns true while its input may still show that it has none. */
+    boolean probeBrokerGap();
+
     /** Cancels the resends, and half-closes the connection after the queued output. Input continues as after a Logout. */
     void endOutputWithoutLogout();
 

@@ -255,6 +255,11 @@ final class Transcript implements SessionHost {
     }
 
     @Override
+    public boolean probeBrokerGap() {
+        return false;
+    }
+
+    @Override
     public void endOutputWithoutLogout() {
         isResending = false;
     }

@@ -91,7 +91,6 @@ public final class LogonService {
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
     private final Set<SessionEntry> movedEntries = new HashSet<>();
-    private final LogonAttempts attempts = new LogonAttempts();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[HEADER_LENGTH + LogonEncoder.BLOCK_LENGTH]);
@@ -207,7 +206,6 @@ public final class LogonService {
             }
         } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
             removePending(pending);
-            attempts.removeSeries(entry.getSessionId());
             LOG.info(
                     "{} logged on from {}: epoch={} seq_num={} reply_seq_num={} reset={}",
                     entry.getDefinition().senderCompId(),
@@ -222,16 +220,13 @@ public final class LogonService {
                 || state.logonOutcome() == LogonOutcome.REFUSAL_PENDING) {
             continueHandover(pending, state);
         } else if (state.logonOutcome() == LogonOutcome.RESUBMIT) {
-            resubmitLogon(pending);
+            resubmitLogon(pending, LogonStep.OPEN);
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_INVALID) {
-            if (pending.claim.request().problem() == null) {
-                // Its numbers are wrong, so they prove no reset.
-                attempts.removeSeries(entry.getSessionId());
-            }
             String problem = pending.claim.request().findProblem(state.nextInboundSeqNum(), state.replySeqNum());
-            refuseWithLogout(pending, entry, problem, state.replySeqNum());
+            refuseInvalidLogon(pending, entry, problem, state.replySeqNum());
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_RESET_DUE) {
-            refuseWithLogout(pending, entry, "A scheduled reset is due; log on with MsgSeqNum=1", state.replySeqNum());
+            refuseInvalidLogon(
+                    pending, entry, "A scheduled reset is due; log on with MsgSeqNum=1", state.replySeqNum());
         } else {
             refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
         }
@@ -271,14 +266,13 @@ public final class LogonService {
                     pending.logonId,
                     LogonResolution.ABANDONED);
         }
-        if (pending.claim != null
-                && pending.claim.entry().getDefinition().resetAtEndOfDay()
-                && client.getActiveVersion() >= ClusterVersion.V4) {
-            attempts.recordSeries(pending.claim.entry().getSessionId(), recordWriter);
-        }
         metrics.recordDisconnect(reason);
         if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
-            LOG.info("Refused a Logon of {} from {}: {}", pending.sessionName, pending.socket.getRemoteHost(), reason);
+            LOG.info(
+                    "Refused a Logon of {} from {}: {}",
+                    pending.sessionName,
+                    pending.socket.getRemoteHost(),
+                    pending.problem == null ? reason : reason + ": " + pending.problem);
         }
         pending.socket.close();
     }
@@ -353,16 +347,27 @@ public final class LogonService {
         PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon, buffer);
         if (logon.problem() != null && logonMessage.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
             // The broker expects number 1, so its Logout takes none of the session's numbers.
-            refuseWithLogout(pending, entry, logon.problem(), 1);
+            refuseInvalidLogon(pending, entry, logon.problem(), 1);
         } else {
             claimSession(pending, claim);
         }
     }
 
-    private void refuseWithLogout(
-            PendingLogon pending, SessionEntry entry, @Nullable String problem, long replySeqNum) {
-        if (problem != null) {
-            logoutWriter.writeLogout(pending.socket, entry, replySeqNum, problem, clock.getEpochNs());
+    /** {@code logoutSeqNum} is 0 while another gateway serves the session, and so uses its numbers. */
+    private void refuseInvalidLogon(
+            PendingLogon pending, SessionEntry entry, @Nullable String problem, long logoutSeqNum) {
+        if (logoutSeqNum == 0 && !pending.isRetried) {
+            // The broker may have logged out there just before, and the closing record be on its way.
+            if (clock.getNowNs() - pending.receivedNs >= DUPLICATE_TIMEOUT_NS
+                    && clock.getNowNs() - client.getRecipient().getChangedNs() >= DUPLICATE_TIMEOUT_NS) {
+                pending.isRetried = true;
+                resubmitLogon(pending, pending.step);
+            }
+            return;
+        }
+        pending.problem = problem;
+        if (problem != null && logoutSeqNum != 0) {
+            logoutWriter.writeLogout(pending.socket, entry, logoutSeqNum, problem, clock.getEpochNs());
         }
         refuseLogon(pending, DisconnectReason.INVALID_LOGON);
     }
@@ -387,12 +392,12 @@ public final class LogonService {
                 || state.ownerReachable() != Flag.TRUE
                 || clock.getNowNs() - pending.receivedNs >= HANDOVER_TIMEOUT_NS) {
             pending.awaitsHandover = isClosed;
-            resubmitLogon(pending);
+            resubmitLogon(pending, LogonStep.OPEN);
         }
     }
 
-    private void resubmitLogon(PendingLogon pending) {
-        pending.step = LogonStep.OPEN;
+    private void resubmitLogon(PendingLogon pending, LogonStep step) {
+        pending.step = step;
         pending.requestNumber = 0;
         inFlightCount--;
         pending.logonId = ++lastLogonId;
@@ -401,7 +406,6 @@ public final class LogonService {
 
     private void claimSession(PendingLogon pending, PendingLogon.Claim claim) {
         pending.claim = claim;
-        pending.firstAttempt = attempts.addAttempt(claim.entry().getSessionId(), claim.request());
         unauthenticated.remove(pending);
         authenticated.add(pending);
         boolean wasMoved = movedEntries.remove(claim.entry());
@@ -429,7 +433,6 @@ public final class LogonService {
     }
 
     private void submitLogon(PendingLogon pending, PendingLogon.Claim claim) {
-        LogonRequest firstAttempt = Objects.requireNonNull(pending.firstAttempt);
         boolean isInvalid = claim.request().problem() != null;
         // Cluster version 1 ignores the flag, so only a stale time keeps an invalid Logon from taking the session over.
         boolean mustBeStale = isInvalid && client.getActiveVersion() < ClusterVersion.V2;
@@ -443,8 +446,8 @@ public final class LogonService {
                 .invalid(Messages.toFlag(isInvalid))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))
                 .awaitsHeldRequests(Messages.toFlag(pending.awaitsHeldRequests))
-                .firstAttemptSeqNum(firstAttempt.seqNum())
-                .firstAttemptTimeNs(firstAttempt.sendingTimeNs())
+                .firstAttemptSeqNum(0)
+                .firstAttemptTimeNs(0)
                 .step(pending.step)
                 .directoryVersion(pending.directoryVersion)
                 .reset(Messages.toFlag(claim.request().reset()));

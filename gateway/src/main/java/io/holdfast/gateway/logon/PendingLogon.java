@@ -29,12 +29,12 @@ final class PendingLogon implements SocketListener {
     @Nullable
     Claim claim;
 
-    /** Set with the claim. See {@link LogonAttempts}. */
-    @Nullable
-    LogonRequest firstAttempt;
-
     /** For log lines. Never text from the broker. */
     String sessionName = "an unknown session";
+
+    /** For log lines: the Text(58) of the Logout, whether or not that is sent. */
+    @Nullable
+    String problem;
 
     /** The version of the definitions with which the claim was last authenticated. */
     long directoryVersion;
@@ -44,6 +44,7 @@ final class PendingLogon implements SocketListener {
     long requestNumber;
     boolean awaitsHandover = true;
     boolean awaitsHeldRequests = true;
+    boolean isRetried;
     boolean done;
 
     private final LogonService service;

@@ -46,9 +46,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Lets a slow reader reach the Logout of a scheduled reset, after which no resend recovers what it missed. */
     private static final long MAX_RESET_LOGOUT_WAIT_NS = 300_000_000_000L;
 
-    /** A broker that has sent nothing this long after the Logon reply lacks no message before it. */
-    private static final long RESEND_REQUEST_TIMEOUT_NS = 1_000_000_000L;
-
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -79,6 +76,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final LogonReplyGate logonGate;
     private final LogonResolver logonResolver;
     private final Resender resender;
+    private final BrokerGapDetector gapDetector;
     private final FixSession protocol;
     private final RequiredLogout requiredLogout = new RequiredLogout();
     private final MassAnswerTracker massAnswers = new MassAnswerTracker();
@@ -88,8 +86,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private byte[] restartLogonBytes = {};
     private long nextWatermarkNs;
     private int reconnectTimeoutS;
-    private long replyTimeNs;
-    private boolean awaitsFirstInput = true;
 
     private enum State {
         CONNECTED,
@@ -130,6 +126,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         keepAlive = factory.createKeepAliveSender(logon, queue, encoder, delivery);
         gate = factory.createGate(entry, orders, flow, outbound);
         suspension = new SuspensionLogout(admission, this, nowNs);
+        gapDetector = new BrokerGapDetector(logon);
         logonGate = factory.createLogonGate();
         logonResolver = factory.createLogonResolver(logon, outbound);
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
@@ -181,9 +178,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         scheduler.scheduleWork(this);
     }
 
-    /** Tells whether either side may be waiting for a resend. */
-    boolean mayNeedResend() {
-        return isConnected() && (mayBrokerHaveGap() || protocol.hasInboundGap());
+    /** Tells whether either side may be waiting for a resend, and prompts a silent broker to show that. */
+    boolean pollResendNeed() {
+        return isConnected() && (probeBrokerGap() || mayBrokerHaveGap() || protocol.hasInboundGap());
     }
 
     /** Records the reconnect timeout. Returns false while the Logon reply is held, because any record completes a reset. */
@@ -316,25 +313,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                                 entry.wasLastLogonUnanswered()))
                 && logonResolver.announceReply()) {
             logonGate.open();
-            replyTimeNs = clock.getNowNs();
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
-        if (logonResolver.isDeclineDue()) {
-            if (outbound.hasSentLogout() && !outbound.isLogoutOmitted()) {
-                outbound.skipSeqNum();
-            } else {
-                // A broker that still uses this connection sees no gap at the MsgSeqNum of the other gateway's Logout.
-                protocol.sendHeartbeat();
-            }
-            logonResolver.recordDecline();
-        }
+        logonResolver.recordDeclineIfDue(protocol, client.getActiveVersion());
         if (socket.isInputSuspended()) {
             socket.processInput();
         }
         boolean isEnding = protocol.continueEnding(clock.getNowNs());
         flushOutput();
         while (output.continueResend()) {
-            protocol.onResendCompleted();
+            protocol.sendDeferredAnswers();
             flushOutput();
         }
         if (canSendReports()) {
@@ -374,8 +362,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         suspension.pollSuspension(nowNs);
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
-        if (protocol.canAcceptMessage() && !logonGate.isClosed() && !socket.isInputSuspended()) {
-            awaitsFirstInput &= nowNs - replyTimeNs < RESEND_REQUEST_TIMEOUT_NS;
+        if (gapDetector.pollDelay(nowNs, socket.isInputSuspended())) {
+            protocol.sendDeferredAnswers();
         }
         orders.loadOlderOrders();
         if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
@@ -398,9 +386,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-            if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
-                outbound.appendInboundTimeIfChanged();
-            }
             output.recordProgress(client.getLeaderLink() != null, nowNs);
             if (output.allowWriteRetry(nowNs) || isResending()) {
                 scheduler.scheduleWork(this);
@@ -420,27 +405,22 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
-        awaitsFirstInput = false;
-        long sendingTimeNs = message.getTimestampNs(Tags.SENDING_TIME);
-        outbound.setInboundSendingTimeNs(sendingTimeNs);
-        if (message.getMsgType() != MsgTypes.LOGOUT) {
-            delivery.onBrokerMessage(estimateSentNs(sendingTimeNs));
-        } else if (!outbound.hasSentLogout()) {
-            delivery.onBrokerLogout(estimateSentNs(sendingTimeNs));
-            massAnswers.onBrokerLogout();
+        if (MsgTypes.isSessionMessage(message.getMsgType())) {
+            gapDetector.markGapKnown();
+        } else {
+            gapDetector.onApplicationMessage(clock.getNowNs());
         }
-        if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
-            delivery.onResendRequest();
-            if (outbound.hasSentLogout()) {
-                delivery.stopTracking();
-            }
-        } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
-            delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID), clock.getNowNs());
-        }
+        trackDelivery(message);
         socket.endBacklogIfCaughtUp(message, clock.getEpochNs());
         admission.onMessage(length, clock.getNowNs());
         if (MsgTypes.isSessionMessage(message.getMsgType()) || suspension.admitApplicationMessage(clock.getNowNs())) {
             protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
+            if (!protocol.canAcceptMessage()) {
+                // The message has a fatal error, whose Logout names the cause.
+                gapDetector.markGapKnown();
+            } else if (MsgTypes.isSessionMessage(message.getMsgType())) {
+                protocol.sendDeferredAnswers();
+            }
         }
         keepAlive.onBrokerMessage(message, clock.getNowNs());
         logOutIfFlooding();
@@ -451,7 +431,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void onGarbledInput(boolean oversized) {
-        awaitsFirstInput = false;
+        gapDetector.markGapKnown();
         admission.onInvalidInput(/* isGarbled= */ true, clock.getNowNs());
         logOutIfFlooding();
         if (oversized) {
@@ -567,8 +547,23 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean mayBrokerHaveGap() {
-        // A failed connection can have lost any message before the reply, even one that counts as delivered.
-        return resender.hasUnservedRequest() || (awaitsFirstInput && (grant.replySeqNum() > 1 || delivery.hasGap()));
+        return resender.hasUnservedRequest() || gapDetector.isGapUnknown();
+    }
+
+    @Override
+    public boolean probeBrokerGap() {
+        if (!gapDetector.isGapUnknown()) {
+            return false;
+        }
+        if (!logonGate.isClosed() && protocol.canSendMessage() && gapDetector.tryStartProbe()) {
+            protocol.sendTestRequest();
+        }
+        // A session that is ending leaves the answer unread.
+        FixMessage next = protocol.canAcceptMessage() ? null : socket.peekMessage();
+        if (next != null && next.getMsgType() == MsgTypes.HEARTBEAT) {
+            gapDetector.markGapKnown();
+        }
+        return true;
     }
 
     @Override
@@ -639,10 +634,22 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
-    private long estimateSentNs(long sendingTimeNs) {
-        return delivery.needsConfirmation()
-                ? sendingTimes.estimateSentNs(sendingTimeNs, clock.getNowNs())
-                : clock.getNowNs();
+    private void trackDelivery(FixMessage message) {
+        long sentNs = sendingTimes.estimateSentNs(message.getTimestampNs(Tags.SENDING_TIME), clock.getNowNs());
+        if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
+            delivery.onResendRequest(message.getLong(Tags.BEGIN_SEQ_NO));
+            if (outbound.hasSentLogout()) {
+                delivery.stopTracking();
+            }
+        } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
+            delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID), clock.getNowNs());
+        }
+        if (message.getMsgType() != MsgTypes.LOGOUT) {
+            delivery.onBrokerMessage(sentNs);
+        } else if (!outbound.hasSentLogout()) {
+            delivery.onBrokerLogout(sentNs);
+            massAnswers.onBrokerLogout();
+        }
     }
 
     private long submitRequest(DirectBuffer buffer, int offset, int length) {
@@ -710,9 +717,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         suspension.pollSuspension(clock.getNowNs());
         if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
-        }
-        if (client.getActiveVersion() >= ClusterVersion.V4) {
-            outbound.appendInboundTimeIfChanged();
         }
         outbound.appendClosingRecord(
                 computeRemainingReconnectTimeS(), resender.getFirstResentSeqNum(), resender.getEndResentSeqNum());

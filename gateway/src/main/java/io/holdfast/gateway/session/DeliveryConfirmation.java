@@ -8,23 +8,20 @@ final class DeliveryConfirmation {
     private record Sample(long position, long timeNs) {}
 
     private final LongSupplier writtenPosition;
-    private final boolean isRequired;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
     private long sampledPosition;
     private long confirmedPosition;
 
-    /** Without {@code isRequired}, all that is written counts as confirmed. */
-    DeliveryConfirmation(LongSupplier writtenPosition, boolean isRequired) {
+    DeliveryConfirmation(LongSupplier writtenPosition) {
         this.writtenPosition = writtenPosition;
-        this.isRequired = isRequired;
     }
 
     long getPosition() {
-        return isRequired ? confirmedPosition : writtenPosition.getAsLong();
+        return confirmedPosition;
     }
 
     void addSample(long nowNs) {
-        if (isRequired && writtenPosition.getAsLong() > sampledPosition) {
+        if (writtenPosition.getAsLong() > sampledPosition) {
             sampledPosition = writtenPosition.getAsLong();
             samples.add(new Sample(sampledPosition, nowNs));
         }
@@ -35,5 +32,10 @@ final class DeliveryConfirmation {
         while (!samples.isEmpty() && timeNs - samples.element().timeNs() >= 0) {
             confirmedPosition = samples.remove().position();
         }
+    }
+
+    void discardSamples() {
+        samples.clear();
+        sampledPosition = confirmedPosition;
     }
 }

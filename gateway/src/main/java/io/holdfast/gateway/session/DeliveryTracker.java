@@ -3,13 +3,14 @@ package io.holdfast.gateway.session;
 /**
  * Tracks through which stored message the broker's socket has received everything, which is all that a sequence reset
  * may waive and a close may reclaim. The messages that the cluster numbered for this connection form a gap, until a resend
- * has written them or NextExpectedMsgSeqNum(789) has confirmed them.
+ * has written them or NextExpectedMsgSeqNum(789) has confirmed them. It also tracks which of the written messages the broker has shown to have read.
  */
 final class DeliveryTracker {
     /** An engine may send a Logout and close without reading what is on its way. */
     private static final long LOGOUT_CONFIRMATION_DELAY_NS = 2_000_000_000L;
 
     private final long confirmationDelayNs;
+    private final boolean needsConfirmation;
     private final long grantedReportIndex;
     private final long replySeqNum;
     private final DeliveryConfirmation reportConfirmation;
@@ -36,10 +37,14 @@ final class DeliveryTracker {
     /** An engine only queues the new messages until its ResendRequest is served, and discards them at a Logout. */
     private boolean isResendPending;
 
-    /** {@code confirmationDelayNs} exceeds the silence after which the broker disconnects. With 0, writing a message delivers it. */
-    DeliveryTracker(LogonGrant grant, long confirmationDelayNs) {
-        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex, confirmationDelayNs > 0);
-        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum, confirmationDelayNs > 0);
+    /**
+     * @param confirmationDelayNs exceeds the silence after which the broker disconnects
+     * @param needsConfirmation false if writing a message delivers it
+     */
+    DeliveryTracker(LogonGrant grant, long confirmationDelayNs, boolean needsConfirmation) {
+        this.needsConfirmation = needsConfirmation;
+        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex);
+        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum);
         this.confirmationDelayNs = confirmationDelayNs;
         grantedReportIndex = grant.deliveredReportIndex();
         replySeqNum = grant.replySeqNum();
@@ -48,14 +53,15 @@ final class DeliveryTracker {
         gapBeginSeqNum = isBehindReply ? grant.replySeqNum() + 1 : grant.firstUndeliveredSeqNum();
         gapEndSeqNum = isBehindReply ? gapBeginSeqNum + grant.renumberedCount() : grant.replySeqNum();
         writtenReportIndex = grant.replyReportIndex() + grant.renumberedReportCount();
-        writtenSeqNum = hasGap() ? gapEndSeqNum - 1 : 0;
+        writtenSeqNum = gapEndSeqNum - 1;
+        recoveredSeqNum = gapBeginSeqNum - 1;
     }
 
     long getDeliveredReportIndex() {
         if (!hasBrokerResponded) {
             return grantedReportIndex;
         }
-        return Math.max(grantedReportIndex, reportConfirmation.getPosition());
+        return Math.max(grantedReportIndex, needsConfirmation ? getConfirmedReportIndex() : getContiguousReportIndex());
     }
 
     /** Returns a MsgSeqNum through which every stored message is delivered, or 0. */
@@ -63,11 +69,15 @@ final class DeliveryTracker {
         if (!hasBrokerResponded) {
             return 0;
         }
-        return seqNumConfirmation.getPosition();
+        return needsConfirmation ? getConfirmedSeqNum() : getContiguousSeqNum();
     }
 
-    boolean needsConfirmation() {
-        return confirmationDelayNs > 0;
+    long getConfirmedReportIndex() {
+        return hasBrokerResponded ? reportConfirmation.getPosition() : 0;
+    }
+
+    long getConfirmedSeqNum() {
+        return hasBrokerResponded ? seqNumConfirmation.getPosition() : 0;
     }
 
     boolean hasBrokerResponded() {
@@ -102,11 +112,18 @@ final class DeliveryTracker {
     }
 
     void sampleOutput(long nowNs) {
-        reportConfirmation.addSample(nowNs);
-        seqNumConfirmation.addSample(nowNs);
+        if (!isResendPending) {
+            reportConfirmation.addSample(nowNs);
+            seqNumConfirmation.addSample(nowNs);
+        }
     }
 
-    void onResendRequest() {
+    void onResendRequest(long beginSeqNum) {
+        if (beginSeqNum < replySeqNum) {
+            // The broker has handled nothing behind its gap.
+            reportConfirmation.discardSamples();
+            seqNumConfirmation.discardSamples();
+        }
         isBrokerRecovering = true;
         isResendPending = true;
     }

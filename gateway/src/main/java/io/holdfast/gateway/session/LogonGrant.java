@@ -22,7 +22,8 @@ public record LogonGrant(
         long renumberedCount,
         long renumberedReportCount,
         boolean resetRevocable,
-        int epochFloor) {
+        int epochFloor,
+        long resetLogonSeqNum) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -43,7 +44,8 @@ public record LogonGrant(
                 Math.max(0, state.renumberedCount()),
                 Math.max(0, state.renumberedReportCount()),
                 state.resetRevocable() == Flag.TRUE,
-                Math.max(0, state.epochFloor()));
+                Math.max(0, state.epochFloor()),
+                Math.max(0, state.resetLogonSeqNum()));
     }
 
     /** A matcher of an earlier release does not send the field, so any number may be undelivered. */

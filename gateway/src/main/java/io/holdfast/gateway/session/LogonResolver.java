@@ -1,5 +1,7 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.fix.session.FixSession;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
@@ -71,13 +73,18 @@ final class LogonResolver {
     }
 
     /** A decline waits for this epoch's own reply, because any record completes a reset. */
-    boolean isDeclineDue() {
-        return isDeclineDue && isResolved;
+    void recordDeclineIfDue(FixSession protocol, int clusterVersion) {
+        if (isDeclineDue && isResolved && (clusterVersion >= ClusterVersion.V5 || tryNumberLegacyLogout(protocol))) {
+            isDeclineDue = false;
+            recordWriter.appendResolution(sessionId, declinedLogonId, LogonResolution.DECLINED);
+        }
     }
 
-    /** Must directly follow the record of the session message whose MsgSeqNum the Logout shares. */
-    void recordDecline() {
-        isDeclineDue = false;
-        recordWriter.appendResolution(sessionId, declinedLogonId, LogonResolution.DECLINED);
+    /** In cluster version 4, the other gateway's Logout shares the MsgSeqNum of the record before the decline. */
+    private static boolean tryNumberLegacyLogout(FixSession protocol) {
+        if (protocol.canSendMessage()) {
+            protocol.sendHeartbeat();
+        }
+        return protocol.canSendMessage();
     }
 }

@@ -140,7 +140,12 @@ final class OrderFlow {
     boolean addRequest(FixMessage message, Reason refusal, long arrivalNs, FixSession protocol) {
         int offset = queue.reserveRequest();
         int length = translator.translate(
-                message, entry.getSessionId(), grant.sessionEpoch(), refusal, queue.getBuffer(), offset);
+                message,
+                entry.getSessionId(),
+                grant.sessionEpoch(),
+                mayBeCancelOfEarlierNumbering(message) ? Reason.RESENT_UNSEEN : refusal,
+                queue.getBuffer(),
+                offset);
         if (length < 0) {
             protocol.rejectMessage(message, translator.getRejectReason(), translator.getRefTag());
             return false;
@@ -311,6 +316,13 @@ final class OrderFlow {
     boolean isHeadAnswered() {
         int gapIndex = findGapIndex(queue.getHeadSeqNum());
         return gapIndex >= 0 && answeredGapIndexes.get(gapIndex);
+    }
+
+    /** A Logon that was only taken for a reset may have had an old number. Its gap then holds cancels that have executed before. */
+    private boolean mayBeCancelOfEarlierNumbering(FixMessage message) {
+        return (message.getMsgType() == MsgTypes.ORDER_CANCEL_REQUEST
+                        || message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REQUEST)
+                && message.getLong(Tags.MSG_SEQ_NUM) < grant.resetLogonSeqNum();
     }
 
     private boolean isQueuedMassQuery(long seqNum) {

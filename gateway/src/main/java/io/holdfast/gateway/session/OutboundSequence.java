@@ -32,14 +32,6 @@ final class OutboundSequence {
     private int reconnectTimeoutS;
     private int outagePhase;
 
-    /** The last range of MsgSeqNums that {@link #skipSeqNum} has taken. Its end is exclusive. */
-    private long skipStartSeqNum;
-
-    private long skipEndSeqNum;
-
-    /** The SendingTime of the broker's last message, until it is recorded. Otherwise at most 0. */
-    private long inboundSendingTimeNs;
-
     /** The position of the record that has ended the last outage, until a report waits for it. Otherwise 0. */
     private long outageEndPosition;
 
@@ -85,10 +77,6 @@ final class OutboundSequence {
         if (uncommittedLocalCount-- == 0) {
             throw new IllegalStateException("session " + sessionId + " has no uncommitted local message");
         }
-    }
-
-    void setInboundSendingTimeNs(long sendingTimeNs) {
-        inboundSendingTimeNs = sendingTimeNs;
     }
 
     /** Also true after {@link #omitLogout}. */
@@ -157,16 +145,6 @@ final class OutboundSequence {
         encoder.finishMessage(output.getMessages());
     }
 
-    /** Records the next MsgSeqNum as that of a session message, and writes nothing. Requires {@link #hasSentLogout}. */
-    void skipSeqNum() {
-        beginLocalRecord();
-        recordWriter.appendRecord();
-        if (skipEndSeqNum != nextSeqNum) {
-            skipStartSeqNum = nextSeqNum;
-        }
-        skipEndSeqNum = ++nextSeqNum;
-    }
-
     /** Right after the Logon reply, passes the messages that a reset has numbered behind it. Returns false if none are next. */
     boolean trySkipRenumberedMessages() {
         if (grant.renumberedCount() == 0 || nextSeqNum != grant.replySeqNum() + 1) {
@@ -212,14 +190,6 @@ final class OutboundSequence {
         }
     }
 
-    /** Requires cluster version 4. */
-    void appendInboundTimeIfChanged() {
-        if (inboundSendingTimeNs > 0) {
-            recordWriter.appendInboundTime(sessionId, grant.sessionEpoch(), inboundSendingTimeNs);
-            inboundSendingTimeNs = 0;
-        }
-    }
-
     void appendMoveRecord(int reconnectTimeoutS) {
         beginRecord().reconnectTimeoutS(reconnectTimeoutS);
         recordWriter.appendRecord();
@@ -235,9 +205,8 @@ final class OutboundSequence {
 
     void appendClosingRecord(int reconnectTimeoutS, long firstResentSeqNum, long endResentSeqNum) {
         beginRecord().closesSession(Flag.TRUE).reconnectTimeoutS(reconnectTimeoutS);
-        long queueEndSeqNum = skipEndSeqNum == nextSeqNum ? skipStartSeqNum : nextSeqNum;
         recordWriter.appendRecordWithSummary(
-                firstResentSeqNum, endResentSeqNum, queueEndSeqNum - output.countUnwrittenMessages());
+                firstResentSeqNum, endResentSeqNum, nextSeqNum - output.countUnwrittenMessages());
     }
 
     private SequenceRecordEncoder beginLocalRecord() {
@@ -252,7 +221,9 @@ final class OutboundSequence {
                 .outagePhase(outagePhase)
                 .nextInboundSeqNum(durableInboundSeqNum.getAsLong())
                 .deliveredReportIndex(delivery.getDeliveredReportIndex())
-                .deliveredSeqNum(delivery.getDeliveredSeqNum());
+                .deliveredSeqNum(delivery.getDeliveredSeqNum())
+                .confirmedReportIndex(delivery.getConfirmedReportIndex())
+                .confirmedSeqNum(delivery.getConfirmedSeqNum());
     }
 
     /** Sums the values of a watermark. Each only rises, so the sum changes exactly when one of them does. */
@@ -260,6 +231,8 @@ final class OutboundSequence {
         return reportIndex
                 + durableInboundSeqNum.getAsLong()
                 + delivery.getDeliveredReportIndex()
-                + delivery.getDeliveredSeqNum();
+                + delivery.getDeliveredSeqNum()
+                + delivery.getConfirmedReportIndex()
+                + delivery.getConfirmedSeqNum();
     }
 }

@@ -4,9 +4,7 @@ import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.order.PendingAmendments;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.InboundTimeEncoder;
 import io.holdfast.protocol.sbe.LogonResolution;
-import io.holdfast.protocol.sbe.LogonSeriesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
@@ -44,17 +42,6 @@ public final class RecordWriter {
         records.append(buffer, 0, length);
     }
 
-    /** Requires cluster version 4. */
-    public void appendLogonSeries(int sessionId, long firstSeqNum, long firstTimeNs, long lastSeqNum) {
-        LogonSeriesEncoder series = new LogonSeriesEncoder()
-                .wrapAndApplyHeader(buffer, 0, headerEncoder)
-                .sessionId(sessionId)
-                .firstSeqNum(firstSeqNum)
-                .firstTimeNs(firstTimeNs)
-                .lastSeqNum(lastSeqNum);
-        records.append(buffer, 0, series.limit());
-    }
-
     /** Starts a watermark, whose other fields the caller may then set. */
     SequenceRecordEncoder beginRecord(int sessionId, int sessionEpoch, long reportIndex) {
         return encoder.wrapAndApplyHeader(buffer, 0, headerEncoder)
@@ -68,6 +55,8 @@ public final class RecordWriter {
                 .pendingStatus(PendingAmendments.NOT_PENDING)
                 .reconnectTimeoutS(0)
                 .outagePhase(0)
+                .confirmedReportIndex(0)
+                .confirmedSeqNum(0)
                 .closesSession(Flag.FALSE);
     }
 
@@ -90,15 +79,6 @@ public final class RecordWriter {
                 .endResentSeqNum(endResentSeqNum)
                 .firstUnwrittenSeqNum(firstUnwrittenSeqNum);
         appendRecord(body, body.capacity());
-    }
-
-    void appendInboundTime(int sessionId, int sessionEpoch, long sendingTimeNs) {
-        InboundTimeEncoder message = new InboundTimeEncoder()
-                .wrapAndApplyHeader(buffer, 0, headerEncoder)
-                .sessionId(sessionId)
-                .sessionEpoch(sessionEpoch)
-                .sendingTimeNs(sendingTimeNs);
-        records.append(buffer, 0, message.limit());
     }
 
     /** Requires cluster version 5. */

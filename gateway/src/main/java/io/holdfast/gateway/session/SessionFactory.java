@@ -146,7 +146,8 @@ public final class SessionFactory {
     DeliveryTracker createDeliveryTracker(AcceptedLogon logon) {
         long timeoutNs = BROKER_TIMEOUT_HEARTBEAT_COUNT
                 * TimeUnit.SECONDS.toNanos(logon.request().heartbeatSeconds());
-        return new DeliveryTracker(logon.grant(), logon.entry().getDefinition().resetAtEndOfDay() ? timeoutNs : 0);
+        return new DeliveryTracker(
+                logon.grant(), timeoutNs, logon.entry().getDefinition().resetAtEndOfDay());
     }
 
     KeepAliveSender createKeepAliveSender(

@@ -54,7 +54,7 @@ public final class SessionMover {
             nextLogoutNs = nowNs + LOGOUT_INTERVAL_NS;
             Map.Entry<ActiveSession, PendingMove> next = pendingMoves.pollFirstEntry();
             boolean awaitsResend = leaderTimeNs - next.getValue().resendDeadlineNs() < 0
-                    && next.getKey().mayNeedResend();
+                    && next.getKey().pollResendNeed();
             if (!awaitsResend && next.getKey().tryAnnounceMove(next.getValue().move())) {
                 announcedMoves.add(new AnnouncedMove(
                         next.getKey(),

@@ -229,6 +229,11 @@ final class SubscriberSession implements SessionHost {
     }
 
     @Override
+    public boolean probeBrokerGap() {
+        return false;
+    }
+
+    @Override
     public void endOutputWithoutLogout() {}
 
     @Override

@@ -73,10 +73,9 @@ class SessionMoveTest {
 
             refused.setNextSeqNum(broker.getNextSeqNum());
             refused.sendLogon(CLUSTER.getFixAddress(1), "108=30|789=999999999");
-            assertThat(refused.expectMessage("35=5|34=3").getValue(58)).contains("NextExpectedMsgSeqNum");
+            refused.expectDisconnect();
 
-            broker.expectMessage("35=0|34=3");
-            broker.expectResponse(formatStatus("A", symbol), "34=4|150=I|39=0");
+            broker.expectResponse(formatStatus("A", symbol), "34=3|150=I|39=0");
         }
     }
 
