@@ -128,7 +128,7 @@ public final class FixSession {
         }
         messages.sendLogon(logon, inbound.getNextSeqNum());
         if (logon.nextExpectedSeqNum() != 0 && logon.nextExpectedSeqNum() < replySeqNum) {
-            host.resendMessages(logon.nextExpectedSeqNum(), replySeqNum);
+            host.resendMessages(logon.nextExpectedSeqNum(), replySeqNum, /* isOpenEnded= */ false);
         }
         if (hasGap) {
             inbound.queueHandled(logon.seqNum());
@@ -613,7 +613,8 @@ public final class FixSession {
                 lastResentSeqNum = Math.min(lastResentSeqNum, maxResendSeqNum);
             }
             resendRequest.onResendRequested(beginSeqNum, lastResentSeqNum, nowNs);
-            host.resendMessages(beginSeqNum, lastResentSeqNum);
+            host.resendMessages(
+                    beginSeqNum, lastResentSeqNum, endSeqNum != lastResentSeqNum && lastResentSeqNum == lastSeqNum);
         }
     }
 

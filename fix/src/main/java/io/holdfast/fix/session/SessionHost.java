@@ -30,8 +30,12 @@ public interface SessionHost extends GapQueueBudget {
     /** Like {@link #tryReserveBytes}, but leaves half of the budget to the input and output of all sessions. */
     boolean tryReserveSpareBytes(int byteCount);
 
-    /** Resends numbers that were all assigned, after the output that precedes this call. */
-    void resendMessages(long beginSeqNum, long endSeqNum);
+    /**
+     * Resends numbers that were all assigned, after the output that precedes this call. Output that is held follows the resend instead.
+     *
+     * @param isOpenEnded whether the broker has asked for everything from {@code beginSeqNum} on
+     */
+    void resendMessages(long beginSeqNum, long endSeqNum, boolean isOpenEnded);
 
     /** Tells whether a range given to {@link #resendMessages} is unfinished. */
     boolean isResending();

@@ -194,7 +194,7 @@ final class Transcript implements SessionHost {
     }
 
     @Override
-    public void resendMessages(long beginSeqNum, long endSeqNum) {
+    public void resendMessages(long beginSeqNum, long endSeqNum, boolean isOpenEnded) {
         outputLines.add("resend " + beginSeqNum + "-" + endSeqNum);
     }
 

@@ -154,6 +154,20 @@ public final class OutputQueue {
         return lastMessageLength > 0 && target.parse(lastMessage, 0, lastMessageLength);
     }
 
+    /** Returns the position up to which new messages are written, or being written. */
+    public long getReleasedPosition() {
+        return writeLimit;
+    }
+
+    /** Returns the position after the unwritten new message that starts at {@code position}. */
+    public long findMessageEnd(long position) {
+        long end = position + 1;
+        while (end < messages.getTail() && !isMessageStart(messages.getBuffer(), messages.getOffset(end))) {
+            end++;
+        }
+        return end;
+    }
+
     /** Returns how many of the last new messages the socket has certainly not taken completely. */
     public int countUnwrittenMessages() {
         // A failed write may have taken any part of its bytes, and TLS takes one byte more than it reports.

@@ -75,6 +75,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final SuspensionLogout suspension;
     private final LogonReplyGate logonGate;
     private final LogonResolver logonResolver;
+    private final RecoveryHold recoveryHold;
     private final Resender resender;
     private final BrokerGapDetector gapDetector;
     private final FixSession protocol;
@@ -122,7 +123,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         protocol = factory.createProtocol(this, identity, logon);
         encoder = factory.createEncoder(entry.getSessionId(), identity);
         outbound = factory.createOutbound(logon, encoder, queue, delivery, this::getDurableInboundSeqNum);
-        resender = factory.createResender(this, entry, encoder, queue, delivery);
+        recoveryHold = new RecoveryHold(logon, queue);
+        resender = factory.createResender(this, entry, encoder, queue, delivery, recoveryHold);
         keepAlive = factory.createKeepAliveSender(logon, queue, encoder, delivery);
         gate = factory.createGate(entry, orders, flow, outbound);
         suspension = new SuspensionLogout(admission, this, nowNs);
@@ -139,6 +141,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     void start() {
         socket.setListener(this);
         protocol.answerLogon();
+        recoveryHold.startHold(outbound.getNextSeqNum());
 
         socket.processInput();
     }
@@ -313,6 +316,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                                 entry.wasLastLogonUnanswered()))
                 && logonResolver.announceReply()) {
             logonGate.open();
+            recoveryHold.onReplyReleased(clock.getNowNs());
             logonResolver.resolveOwnLogon(LogonResolution.ANSWERED);
         }
         logonResolver.recordDeclineIfDue(protocol, client.getActiveVersion());
@@ -381,7 +385,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (nowNs - client.getRecipient().getChangedNs() >= CONFIRMATION_DELAY_NS) {
             confirmSubscription();
         }
-        if (!protocol.canAcceptMessage() || output.isPaused() || logonGate.isClosed()) {
+        if (!protocol.canAcceptMessage() || output.isPaused() || logonGate.isClosed() || recoveryHold.isActive()) {
             scheduler.scheduleWork(this);
         }
         if (nowNs - nextWatermarkNs >= 0) {
@@ -410,6 +414,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         } else {
             gapDetector.onApplicationMessage(clock.getNowNs());
         }
+        recoveryHold.onBrokerMessage(message.getMsgType());
         trackDelivery(message);
         socket.endBacklogIfCaughtUp(message, clock.getEpochNs());
         admission.onMessage(length, clock.getNowNs());
@@ -424,7 +429,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         keepAlive.onBrokerMessage(message, clock.getNowNs());
         logOutIfFlooding();
-        if (!protocol.canAcceptMessage() || client.getLeaderLink() == null) {
+        if (!protocol.canAcceptMessage() || client.getLeaderLink() == null || recoveryHold.isActive()) {
             scheduler.scheduleWork(this);
         }
     }
@@ -473,6 +478,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             resender.addRange(
                     grant.replySeqNum() + 1,
                     outbound.getNextSeqNum() - 1,
+                    /* isOpenEnded= */ false,
+                    outbound.getNextSeqNum(),
                     /* watermarkPosition= */ 0,
                     clock.getNowNs());
         }
@@ -520,8 +527,14 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     @Override
-    public void resendMessages(long beginSeqNum, long endSeqNum) {
-        resender.addRange(beginSeqNum, endSeqNum, outbound.appendWatermark(), clock.getNowNs());
+    public void resendMessages(long beginSeqNum, long endSeqNum, boolean isOpenEnded) {
+        resender.addRange(
+                beginSeqNum,
+                endSeqNum,
+                isOpenEnded,
+                outbound.getNextSeqNum(),
+                outbound.appendWatermark(),
+                clock.getNowNs());
         scheduler.scheduleWork(this);
     }
 
@@ -683,6 +696,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private void flushOutput() {
         if (outbound.getUncommittedLocalCount() >= client.getSequenceLease()) {
             disconnect(DisconnectReason.LEASE_EXHAUSTED, false);
+        }
+        if (!logonGate.isClosed()) {
+            recoveryHold.updateHold(protocol, clock.getNowNs());
         }
         if (state == State.CONNECTED && !output.flushQueue(clock.getNowNs())) {
             onClosedByBroker();

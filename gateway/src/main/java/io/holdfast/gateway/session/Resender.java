@@ -19,9 +19,10 @@ import io.holdfast.protocol.sbe.ResendItemDecoder;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one connection's ResendRequests in order. It holds one batch at a time and fetches the next only when the
+ * Serves one connection's ResendRequests in order, and merges those that are open-ended. It holds one batch at a time and fetches the next only when the
  * socket has taken it, so a resend of any length runs in constant memory at the broker's pace.
  */
 final class Resender implements Fetch {
@@ -37,6 +38,7 @@ final class Resender implements Fetch {
     private final OutputQueue output;
     private final DeliveryTracker delivery;
     private final DeliveryGapTimer gapTimer;
+    private final RecoveryHold hold;
     private final ArrayDeque<Range> ranges = new ArrayDeque<>(1);
     private final FetchResendEncoder request = new FetchResendEncoder();
     private final ResendBatchDecoder batch = new ResendBatchDecoder();
@@ -49,6 +51,13 @@ final class Resender implements Fetch {
     private long firstResentSeqNum = Long.MAX_VALUE;
     private long endResentSeqNum;
 
+    /** The new messages from {@code outputPosition} on, the first of which has {@code seqNum}, wait for a resend. */
+    private record Barrier(long outputPosition, long seqNum, long deadlineNs) {
+        boolean hasExpired(long nowNs) {
+            return nowNs - deadlineNs >= 0;
+        }
+    }
+
     /** One request. It starts when the output before it is written and its watermark is released. */
     private static final class Range {
         private long beginSeqNum;
@@ -58,13 +67,41 @@ final class Resender implements Fetch {
         private long fetchSeqNum;
 
         private long endSeqNum;
-        private long outputPosition;
+        private Barrier barrier;
         private long watermarkPosition;
-        private long requestedNs;
         private long lastReportIndex;
 
         /** The broker waits for nothing, so it gets no gap fill and new messages are not delayed. */
         private boolean isUnrequested;
+
+        private boolean isOpenEnded;
+        private boolean isStarted;
+
+        /** Where the last merged request began. The broker may expect this number, and ignore a gap fill that starts below it. */
+        private long mergedBeginSeqNum;
+
+        Range(long beginSeqNum, long endSeqNum, Barrier barrier, long watermarkPosition) {
+            setBegin(beginSeqNum);
+            this.endSeqNum = endSeqNum;
+            this.barrier = barrier;
+            this.watermarkPosition = watermarkPosition;
+        }
+
+        private void setBegin(long seqNum) {
+            beginSeqNum = seqNum;
+            nextSeqNum = seqNum;
+            fetchSeqNum = seqNum;
+        }
+
+        private void mergeRange(Range later) {
+            mergedBeginSeqNum = Math.max(beginSeqNum, later.beginSeqNum);
+            setBegin(Math.min(beginSeqNum, later.beginSeqNum));
+            if (later.endSeqNum > endSeqNum) {
+                endSeqNum = later.endSeqNum;
+                barrier = later.barrier;
+                watermarkPosition = later.watermarkPosition;
+            }
+        }
     }
 
     Resender(
@@ -74,7 +111,8 @@ final class Resender implements Fetch {
             MessageEncoder encoder,
             OutputQueue output,
             DeliveryTracker delivery,
-            DeliveryGapTimer gapTimer) {
+            DeliveryGapTimer gapTimer,
+            RecoveryHold hold) {
         this.fetches = fetches;
         this.resentMessages = resentMessages;
         this.session = session;
@@ -82,6 +120,7 @@ final class Resender implements Fetch {
         this.output = output;
         this.delivery = delivery;
         this.gapTimer = gapTimer;
+        this.hold = hold;
     }
 
     boolean isIdle() {
@@ -105,19 +144,56 @@ final class Resender implements Fetch {
         return endResentSeqNum;
     }
 
-    void addRange(long beginSeqNum, long endSeqNum, long watermarkPosition, long nowNs) {
+    /** {@code nextSeqNum} is that of the next new message. The range ends before any new messages that are held, which follow it. */
+    void addRange(
+            long beginSeqNum,
+            long endSeqNum,
+            boolean isOpenEnded,
+            long nextSeqNum,
+            long watermarkPosition,
+            long nowNs) {
         if (isCancelled) {
             return;
         }
-        Range range = new Range();
-        range.beginSeqNum = beginSeqNum;
-        range.nextSeqNum = beginSeqNum;
-        range.fetchSeqNum = beginSeqNum;
-        range.endSeqNum = endSeqNum;
-        range.outputPosition = output.getMessages().getTail();
-        range.watermarkPosition = watermarkPosition;
-        range.requestedNs = nowNs;
-        ranges.add(range);
+        Barrier barrier = findActiveBarrier(nowNs);
+        if (barrier == null || beginSeqNum >= barrier.seqNum()) {
+            barrier = new Barrier(
+                    output.getMessages().getTail(), nextSeqNum, nowNs + Deadlines.RESEND_BARRIER_TIMEOUT_NS);
+        }
+        Range range = new Range(beginSeqNum, Math.min(endSeqNum, barrier.seqNum() - 1), barrier, watermarkPosition);
+        range.isOpenEnded = isOpenEnded;
+        if (!isOpenEnded || !tryMergeRange(range)) {
+            ranges.add(range);
+        }
+    }
+
+    private @Nullable Barrier findActiveBarrier(long nowNs) {
+        if (hold.isActive()) {
+            return new Barrier(hold.getPosition(), hold.getSeqNum(), nowNs + Deadlines.RESEND_BARRIER_TIMEOUT_NS);
+        }
+        Range last = ranges.peekLast();
+        return last != null
+                        && !last.barrier.hasExpired(nowNs)
+                        && output.getReleasedPosition() <= last.barrier.outputPosition()
+                ? last.barrier
+                : null;
+    }
+
+    /** An engine that discards what arrives above its gap asks once for each such message. Returns true if nothing is left to add. */
+    private boolean tryMergeRange(Range range) {
+        for (Range earlier : ranges) {
+            if (earlier.isOpenEnded && !earlier.isStarted) {
+                earlier.mergeRange(range);
+                return true;
+            }
+            if (earlier.isOpenEnded && earlier.beginSeqNum == range.beginSeqNum) {
+                if (earlier.endSeqNum >= range.endSeqNum) {
+                    return true;
+                }
+                range.setBegin(earlier.endSeqNum + 1);
+            }
+        }
+        return false;
     }
 
     /**
@@ -125,9 +201,19 @@ final class Resender implements Fetch {
      * before its watermark, but only this proves it, and until then no later report can be reclaimed.
      */
     void resendGapIfDue(long nowNs) {
-        if (delivery.hasGap() && gapTimer.pollTimeout(delivery, nowNs) && delivery.hasBrokerResponded() && isIdle()) {
-            addRange(delivery.getGapBeginSeqNum(), delivery.getGapEndSeqNum() - 1, /* watermarkPosition= */ 0, nowNs);
-            ranges.forEach(range -> range.isUnrequested = true);
+        if (delivery.hasGap()
+                && gapTimer.pollTimeout(delivery, nowNs)
+                && delivery.hasBrokerResponded()
+                && isIdle()
+                && !isCancelled) {
+            Barrier expiredBarrier = new Barrier(output.getMessages().getTail(), /* seqNum= */ 0, nowNs);
+            Range range = new Range(
+                    delivery.getGapBeginSeqNum(),
+                    delivery.getGapEndSeqNum() - 1,
+                    expiredBarrier,
+                    /* watermarkPosition= */ 0);
+            range.isUnrequested = true;
+            ranges.add(range);
         }
     }
 
@@ -144,9 +230,9 @@ final class Resender implements Fetch {
     /** Returns the output position from which new messages must wait for the resend. */
     long getBarrierPosition(long nowNs) {
         Range range = ranges.peek();
-        return range == null || range.isUnrequested || nowNs - range.requestedNs >= Deadlines.RESEND_BARRIER_TIMEOUT_NS
-                ? Long.MAX_VALUE
-                : range.outputPosition;
+        return Math.min(
+                hold.getPosition(),
+                range == null || range.barrier.hasExpired(nowNs) ? Long.MAX_VALUE : range.barrier.outputPosition());
     }
 
     /** Moves on once the socket has taken the current batch. Returns true if a range was completed. */
@@ -161,9 +247,10 @@ final class Resender implements Fetch {
             return true;
         }
         if (output.hasBulkCapacity()
-                && output.getMessages().getHead() >= range.outputPosition
+                && output.getMessages().getHead() >= range.barrier.outputPosition()
                 && releasedPosition >= range.watermarkPosition) {
             fetching = true;
+            range.isStarted = true;
             fetches.schedule(this);
         }
         return false;
@@ -254,6 +341,9 @@ final class Resender implements Fetch {
     }
 
     private void fillGap(Range range, long newSeqNum) {
+        if (range.nextSeqNum < range.mergedBeginSeqNum && range.mergedBeginSeqNum < newSeqNum) {
+            fillGap(range, range.mergedBeginSeqNum);
+        }
         if (newSeqNum > range.nextSeqNum && !range.isUnrequested) {
             encoder.writeGapFill(output.getResentMessages(), range.nextSeqNum, newSeqNum);
         }

@@ -176,9 +176,17 @@ public final class SessionFactory {
             SessionEntry entry,
             MessageEncoder encoder,
             OutputQueue queue,
-            DeliveryTracker delivery) {
+            DeliveryTracker delivery,
+            RecoveryHold hold) {
         return new Resender(
-                fetches.resends(), metrics.resentMessages, session, encoder, queue, delivery, entry.getGapTimer());
+                fetches.resends(),
+                metrics.resentMessages,
+                session,
+                encoder,
+                queue,
+                delivery,
+                entry.getGapTimer(),
+                hold);
     }
 
     LogonResolver createLogonResolver(AcceptedLogon logon, OutboundSequence outbound) {

@@ -62,6 +62,41 @@ class ResenderTest {
     }
 
     @Test
+    void servesIdenticalOpenEndedRequestsOnce() {
+        broker.sendMessage("2", "7=5|16=0");
+        long fetchId = expectFetch(5, 5);
+        fixture.getLeader().sendReport(3, "X3", _ -> {});
+        for (int count = 0; count < 100; count++) {
+            broker.sendMessage("2", "7=5|16=0");
+        }
+        broker.expectSilence(100);
+        answerFetch(fetchId, 6, encodeItem(5, 2));
+
+        broker.expectMessage("34=5|43=Y");
+        broker.expectMessage("34=6|43=|11=X3");
+        broker.expectSilence(100);
+        assertThat(listNewFetches()).isEmpty();
+    }
+
+    @Test
+    void mergesWaitingRequestsAndEndsAGapFillAtTheLaterBegin() {
+        broker.sendMessage("2", "7=1|16=1");
+        long fetchId = expectFetch(1, 1);
+        broker.sendMessage("2", "7=4|16=0");
+        broker.sendMessage("2", "7=3|16=0");
+        fixture.runFor(20);
+        answerFetch(fetchId, 2);
+        answerFetch(expectFetch(3, 5), 6, encodeItem(5, 2));
+
+        broker.expectMessage("35=4|34=1|36=2");
+        broker.expectMessage("35=4|34=3|36=4");
+        broker.expectMessage("35=4|34=4|36=5");
+        broker.expectMessage("34=5|43=Y");
+        broker.expectSilence(100);
+        assertThat(listNewFetches()).isEmpty();
+    }
+
+    @Test
     void keepsNewReportsBehindTheResend() {
         broker.sendMessage("2", "7=5|16=0");
         long fetchId = expectFetch(5, 5);

@@ -144,7 +144,7 @@ final class SubscriberSession implements SessionHost {
 
     /** A subscriber that has lost a refresh has wrong books, so it must subscribe again. */
     @Override
-    public void resendMessages(long beginSeqNum, long endSeqNum) {
+    public void resendMessages(long beginSeqNum, long endSeqNum, boolean isOpenEnded) {
         output.sendGapFill(beginSeqNum, endSeqNum);
         subscriptions.endSubscriptions("Market data is not resent; subscribe again");
     }
