@@ -85,6 +85,10 @@ public record InstrumentDefinition(
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 
+    public InstrumentDefinition withSymbol(String newSymbol) {
+        return new InstrumentDefinition(newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band);
+    }
+
     public InstrumentDefinition withHalted(boolean newHalted) {
         return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band);
     }

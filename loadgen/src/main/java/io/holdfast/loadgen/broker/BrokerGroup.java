@@ -43,7 +43,7 @@ final class BrokerGroup implements Agent {
                     new SessionHistory(sessionPlan.profile(), pool, sessionPlan.estimateEventCount(context.options));
             BrokerSession session = new BrokerSession(sessionPlan, history, context);
             sessions.add(session);
-            audits.add(new SessionAudit(session, context));
+            audits.add(new SessionAudit(session, sessionPlan.flowShare(), context));
         }
         this.loadDriver = new LoadDriver(plan, sessions, context);
         this.misbehaviorDriver = new MisbehaviorDriver(sessions, context);

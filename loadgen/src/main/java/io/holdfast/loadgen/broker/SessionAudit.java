@@ -22,6 +22,7 @@ final class SessionAudit {
     private final GroupContext context;
     private final AuditSettings settings;
 
+    private final int resendMessageCount;
     private int barrierIndex;
     private int scanIndex;
     private int scanLimit;
@@ -29,11 +30,12 @@ final class SessionAudit {
     /** The Logon in whose connection the replay was requested, or 0. */
     private int replayLogonCount;
 
-    SessionAudit(BrokerSession session, GroupContext context) {
+    SessionAudit(BrokerSession session, double flowShare, GroupContext context) {
         this.session = session;
         this.history = session.getTrader().history();
         this.context = context;
         this.settings = context.options.audit();
+        this.resendMessageCount = settings.getResendMessageCount(flowShare);
     }
 
     void startAudit() {
@@ -81,11 +83,11 @@ final class SessionAudit {
         if (scanIndex < scanLimit || !advanceBarrier(nowNs)) {
             return false;
         }
-        if (settings.resendMessageCount() == 0 || replayLogonCount == session.getLogonCount()) {
+        if (resendMessageCount == 0 || replayLogonCount == session.getLogonCount()) {
             return true;
         }
         replayLogonCount = session.getLogonCount();
-        session.requestReplay(settings.resendMessageCount(), nowNs);
+        session.requestReplay(resendMessageCount, nowNs);
         return false;
     }
 

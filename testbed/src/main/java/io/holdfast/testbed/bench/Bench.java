@@ -43,13 +43,8 @@ final class Bench implements AutoCloseable {
     }
 
     TemporaryCluster getCluster() {
-        return getCluster(null);
-    }
-
-    /** A new cluster has the memory budget of the options, or else {@code defaultMemoryBudgetMib}. */
-    TemporaryCluster getCluster(@Nullable Long defaultMemoryBudgetMib) {
         if (cluster == null) {
-            return startCluster(createCluster(defaultMemoryBudgetMib, 0));
+            return startCluster(createCluster(0));
         }
         return cluster;
     }
@@ -57,7 +52,7 @@ final class Bench implements AutoCloseable {
     /** Starts a new cluster, whose files {@code preparation} may change first. */
     TemporaryCluster replaceCluster(int learnerCount, Consumer<TemporaryCluster> preparation) {
         removeCluster();
-        TemporaryCluster newCluster = createCluster(null, learnerCount);
+        TemporaryCluster newCluster = createCluster(learnerCount);
         preparation.accept(newCluster);
         return startCluster(newCluster);
     }
@@ -65,7 +60,7 @@ final class Bench implements AutoCloseable {
     /** Replaces the cluster by a new one whose gateways do not run. */
     TemporaryCluster startMatchersAlone() {
         removeCluster();
-        cluster = createCluster(null, 0);
+        cluster = createCluster(0);
         cluster.startMatchers();
         return cluster;
     }
@@ -143,9 +138,8 @@ final class Bench implements AutoCloseable {
         return newCluster;
     }
 
-    private TemporaryCluster createCluster(@Nullable Long defaultMemoryBudgetMib, int learnerCount) {
-        TemporaryCluster newCluster =
-                options.testbed.createCluster(options.formatSettings(defaultMemoryBudgetMib), learnerCount);
+    private TemporaryCluster createCluster(int learnerCount) {
+        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings(), learnerCount);
         System.err.println("# cluster in " + newCluster.getDirectory());
         return newCluster;
     }

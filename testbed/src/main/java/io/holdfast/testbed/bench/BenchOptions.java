@@ -106,10 +106,12 @@ final class BenchOptions {
     boolean killsLeader;
 
     @Option(names = "--memory-budget", paramLabel = "MIB", description = "Sets [storage] memory_budget_mib.")
-    private @Nullable Long memoryBudgetMib;
+    @Nullable
+    Long memoryBudgetMib;
 
     @Option(names = "--disk-budget", paramLabel = "MIB", description = "Sets [storage] disk_budget_mib.")
-    private @Nullable Long diskBudgetMib;
+    @Nullable
+    Long diskBudgetMib;
 
     @Option(names = "--book-depth", paramLabel = "N", description = "Resting orders of a flood's deep book.")
     int bookDepth = 500_000;
@@ -145,13 +147,12 @@ final class BenchOptions {
     }
 
     /** Returns the tables to append to cluster.toml. */
-    String formatSettings(@Nullable Long defaultMemoryBudgetMib) {
-        Long memoryMib = memoryBudgetMib == null ? defaultMemoryBudgetMib : memoryBudgetMib;
+    String formatSettings() {
         return (failureTimeoutMs == null && snapshotThresholdMib == null ? "" : "\n[replication]\n")
                 + (failureTimeoutMs == null ? "" : "min_failure_timeout_ms = " + failureTimeoutMs + "\n")
                 + (snapshotThresholdMib == null ? "" : "snapshot_threshold_mib = " + snapshotThresholdMib + "\n")
-                + (memoryMib == null && diskBudgetMib == null ? "" : "\n[storage]\n")
-                + (memoryMib == null ? "" : "memory_budget_mib = " + memoryMib + "\n")
+                + (memoryBudgetMib == null && diskBudgetMib == null ? "" : "\n[storage]\n")
+                + (memoryBudgetMib == null ? "" : "memory_budget_mib = " + memoryBudgetMib + "\n")
                 + (diskBudgetMib == null ? "" : "disk_budget_mib = " + diskBudgetMib + "\n");
     }
 

@@ -7,12 +7,10 @@ import io.holdfast.loadgen.flood.Answer;
 import io.holdfast.loadgen.flood.Flood;
 import io.holdfast.loadgen.flood.FloodFirm;
 import io.holdfast.loadgen.history.SessionHistory;
-import io.holdfast.loadgen.options.AuditSettings;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.loadgen.report.LatencySummary;
 import io.holdfast.loadgen.report.LatencyWindow;
-import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.node.local.LocalCluster;
 import io.holdfast.testbed.TemporaryCluster;
 import java.time.Duration;
@@ -22,8 +20,6 @@ import java.util.Locale;
 /** The scenarios in which one firm costs much. Each compares the other brokers' latency with their usual one. */
 final class FloodScenarios {
     private static final double BUSY_SHARE = 0.5;
-    private static final long EMPTY_STATE_MIB = 16;
-    private static final long BYTES_PER_REQUEST = 80;
     private static final Target P99_RATIO = Target.atMost(2);
     private static final List<Counter> REJECTS = List.of(
             Counter.BUSINESS_REJECTS, Counter.ORDER_REJECTS, Counter.OTHER_CANCEL_REJECTS, Counter.SESSION_REJECTS);
@@ -77,34 +73,6 @@ final class FloodScenarios {
         });
         restartMatchers(bench);
         addClusterFigures(bench, measurement, figures);
-    }
-
-    /** The ordinary load uses up the memory budget. The audit asks for no resend, which would gap-fill unstored answers. */
-    static void runStorageLimit(Bench bench, Figures figures) {
-        BenchOptions options = bench.options;
-        long requestCount = options.testbed.getRate()
-                * options.warmUp.plus(getUsualDuration(options)).toMillis()
-                / 1000;
-        bench.removeCluster();
-        bench.getCluster(EMPTY_STATE_MIB
-                + (((2L * options.testbed.getRestingOrderCount() + requestCount) * BYTES_PER_REQUEST) >> 20));
-        AuditSettings audit = AuditSettings.DEFAULT;
-        LoadOptions.Builder plan = bench.planLoad(options.floodTime)
-                .setAudit(new AuditSettings(audit.statusSampleRatio(), 0, audit.progressTimeout()));
-        LoadResult result = bench.runLoad(figures, plan, steps -> {
-                    killLeaderMidway(bench);
-                    steps.waitUntilLoadEnds();
-                })
-                .result();
-        Bench.checkCounters(figures, result, List.of(Counter.LOGOUTS, Counter.DISCONNECTS, Counter.SESSION_REJECTS));
-        for (Counter counter : List.of(Counter.ORDER_REJECTS, Counter.BUSINESS_REJECTS, Counter.STATUS_ANSWERS)) {
-            figures.addDiagnostic(counter.name().toLowerCase(Locale.ROOT), (double)
-                    result.check().getCount(counter));
-        }
-        if (result.check().getCount(Counter.BUSINESS_REJECTS) == 0) {
-            figures.markInvalid("the load did not reach the storage limit; lower --memory-budget");
-        }
-        figures.addFigure("p99_ms", result.latency().p99Us() / 1e3);
     }
 
     /** Waits for half of the flood's time, and then kills the leader if the options ask for that. */

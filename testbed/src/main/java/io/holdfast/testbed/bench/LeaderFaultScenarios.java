@@ -29,7 +29,7 @@ final class LeaderFaultScenarios {
     private final LeaderFaultInjector injector;
     private @Nullable NodeId distantMatcher;
 
-    private LeaderFaultScenarios(Bench bench) {
+    LeaderFaultScenarios(Bench bench) {
         this.bench = bench;
         this.cluster = bench.getCluster();
         this.injector = new LeaderFaultInjector(cluster, bench.getFaultFiles(), bench.options.testbed.getRate());
@@ -96,7 +96,7 @@ final class LeaderFaultScenarios {
     }
 
     /** Repeats a trial whose fault hit a follower, because an election came between the query and the fault. */
-    private LeaderFaultFigures.Trial runValidTrial(Steps steps, LeaderFault fault) {
+    LeaderFaultFigures.Trial runValidTrial(Steps steps, LeaderFault fault) {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             Optional<LeaderFaultFigures.Trial> trial = runTrial(steps, fault);
             if (trial.isPresent()) {

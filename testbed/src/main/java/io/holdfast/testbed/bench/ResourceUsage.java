@@ -89,10 +89,14 @@ final class ResourceUsage {
         figures.addFigure("resting_orders", readMetric(leader, "holdfast_resting_orders"));
         figures.addFigure("cl_ord_ids", readMetric(leader, "holdfast_cl_ord_ids"));
         figures.addFigure("reports", readMetric(leader, "holdfast_reports_total"));
-        long diskBytes = cluster.listDataFiles(leader).stream()
+        figures.addFigure("matcher_disk_mb", measureDataMb(leader));
+    }
+
+    double measureDataMb(NodeId node) {
+        long diskBytes = cluster.listDataFiles(node).stream()
                 .mapToLong(file -> file.toFile().length())
                 .sum();
-        figures.addFigure("matcher_disk_mb", Math.rint(diskBytes / BYTES_PER_MB));
+        return Math.rint(diskBytes / BYTES_PER_MB);
     }
 
     /** Returns the value of each series of the node, by its name and labels. */

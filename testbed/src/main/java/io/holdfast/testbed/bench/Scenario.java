@@ -70,7 +70,7 @@ enum Scenario {
     RESENT_ORDER_FLOOD(Flood.RESENT_ORDERS),
     RESEND_REQUEST_FLOOD(Flood.RESEND_REQUESTS),
     RANDOM_FLOOD(Flood.RANDOM_REQUESTS),
-    STORAGE_LIMIT(FloodScenarios::runStorageLimit),
+    STORAGE_LIMIT(StorageLimitScenario::runStorageLimit),
     /** Stands for the scenarios that {@link #streamParts} returns. */
     FLOODS((_, _) -> {});
 
@@ -93,7 +93,7 @@ enum Scenario {
 
     /** Returns the scenarios to run for this name. */
     Stream<Scenario> streamParts() {
-        return this == FLOODS ? EnumSet.range(FOK_FLOOD, STORAGE_LIMIT).stream() : Stream.of(this);
+        return this == FLOODS ? EnumSet.range(FOK_FLOOD, RANDOM_FLOOD).stream() : Stream.of(this);
     }
 
     /** If false, the scenario starts a cluster of its own, which no other can use. */
@@ -102,7 +102,7 @@ enum Scenario {
     }
 
     boolean needsFaultFiles() {
-        return !faultKinds.isEmpty() || this == QUIET_FAILOVER || this == LAGGING_MATCHER;
+        return !faultKinds.isEmpty() || this == QUIET_FAILOVER || this == LAGGING_MATCHER || this == STORAGE_LIMIT;
     }
 
     void runScenario(Bench bench, Figures figures) {
