@@ -20,7 +20,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Firms keep sending although a storage budget restricts them. Sessions 0 and 2 belong to one firm, and session 1 to the other. */
 class FirmSuspensionScenarioTest {
@@ -93,8 +92,8 @@ class FirmSuspensionScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void suspendsAFirmWhoseResponsesInAnOutageWouldFillTheDisk(boolean restartsGateway) {
+    @CsvSource({"mixed, false", "mixed, true", "unsupported, false"})
+    void suspendsAFirmWhoseResponsesInAnOutageWouldFillTheDisk(String kind, boolean restartsGateway) {
         startVenue(/* limitsMemory= */ false, ClusterVersion.LATEST);
         ScriptedBroker heavy = logOnWithOrders(0, 0);
         ScriptedBroker sibling = logOnWithOrders(2, 1);
@@ -103,7 +102,7 @@ class FirmSuspensionScenarioTest {
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
         venue.simulator.runFor(11 * SECOND_NS);
 
-        List<String> messages = floodUntilLogout(heavy, index -> formatRequest("mixed", index));
+        List<String> messages = floodUntilLogout(heavy, index -> formatRequest(kind, index));
 
         assertThat(messages).hasSizeGreaterThan(5000).last().asString().contains("storage limit");
         assertThat(venue.exchangeMessage(other, formatOrder("X"))).contains("|380=4|");

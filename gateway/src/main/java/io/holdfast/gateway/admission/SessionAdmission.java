@@ -74,8 +74,8 @@ public final class SessionAdmission {
         return venue.isSuspended(sessionId, nowNs) || firm.exceedsBacklogShare();
     }
 
-    /** Counts the {@code recordBytes} that a late response has added to the record stream. */
-    public void onLateResponse(int recordBytes) {
+    /** Counts the {@code recordBytes} that a response of the gateway itself has added to the record stream. */
+    public void onGatewayResponse(int recordBytes) {
         firm.addBacklog(recordBytes);
     }
 

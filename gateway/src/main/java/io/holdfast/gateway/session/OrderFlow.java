@@ -97,7 +97,7 @@ final class OrderFlow {
     }
 
     void chargeLateResponse(long recordBytes) {
-        admission.onLateResponse((int) recordBytes);
+        admission.onGatewayResponse((int) recordBytes);
     }
 
     boolean hasUntransmitted() {

@@ -11,6 +11,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ record RequestGate(
         SessionAdmission admission = entry.getAdmission();
         if (!flow.isRequest(message)) {
             int length = rejects.encodeUnsupportedReject(message, clock.getEpochNs());
-            outbound.sendLocalMessage(rejects.getBuffer(), length);
+            sendReject(length);
             return null;
         }
         if (isCancel(message)) {
@@ -100,13 +101,18 @@ record RequestGate(
         if (refusal == Reason.THROTTLED && Messages.isQuery(type)) {
             // The matchers could refuse it only with 39=8, which is false for a live order.
             int length = rejects.encodeRequestReject(message, BusinessRejectReason.THROTTLED, clock.getEpochNs());
-            outbound.sendLocalMessage(rejects.getBuffer(), length);
+            sendReject(length);
             return null;
         }
         // The matchers waive both limits for a replace that ends its order, so neither may hide a fault.
         boolean isWaivable =
                 type == RequestType.REPLACE && (refusal == Reason.THROTTLED || refusal == Reason.STORAGE_BUDGET);
         return (isWaivable && !flow.isValidRequest(message)) ? Reason.NONE : refusal;
+    }
+
+    private void sendReject(int length) {
+        outbound.sendLocalMessage(rejects.getBuffer(), length);
+        entry.getAdmission().onGatewayResponse(Messages.HEADER_LENGTH + SequenceRecordEncoder.BLOCK_LENGTH + length);
     }
 
     /** Returns false only if the cancel or mass cancel is certain to find no live order, and has had no outcome before. */
