@@ -18,13 +18,15 @@ final class FirmSuspensions {
     /** Every gateway learns of a suspension, even if cancelling the firm's orders ends its restriction at once. */
     private static final long MIN_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
 
-    // The memory of a response's index entry, and that of a refused request's ClOrdID and order record too.
+    // The memory of a response's index entry, and that of a cancel's or replace's ClOrdID too.
     private static final int REPORT_MEMORY_BYTES = 8;
     private static final int GATEWAY_RESPONSE_MEMORY_BYTES = 24;
-    private static final int REFUSED_REQUEST_MEMORY_BYTES = 128;
+    private static final int CANCEL_MEMORY_BYTES = 80;
 
     /** Refusals that take this part of a budget do not wait for the next periodic update. */
     private static final double URGENT_FRACTION = 0.005;
+
+    private static final byte EXEC_TYPE_REJECTED = '8';
 
     private final IntUnaryOperator firmIdsBySession;
     private final Int2ObjectHashMap<RefusalAccount> accountsByFirm = new Int2ObjectHashMap<>();
@@ -54,8 +56,11 @@ final class FirmSuspensions {
         }
         if (report.inboundSeqNum() != 0 && !Messages.isOrderEvent(report)) {
             countRefusal(sessionId, REPORT_MEMORY_BYTES, length);
-        } else if (report.inboundSeqNum() != 0 && (report.kind() != ReportKind.EXECUTION || report.execType() == '8')) {
-            countRefusal(sessionId, REFUSED_REQUEST_MEMORY_BYTES, length);
+        } else if (report.kind() != ReportKind.EXECUTION && report.inboundSeqNum() != 0) {
+            countRefusal(sessionId, CANCEL_MEMORY_BYTES, length);
+        } else if (report.execType() == EXEC_TYPE_REJECTED) {
+            // A refused order keeps all of its fields in memory.
+            countRefusal(sessionId, length, length);
         }
         venueBytes += length;
     }
