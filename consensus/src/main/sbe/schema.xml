@@ -103,6 +103,7 @@
     <field name="streamId" id="7" type="int32" description="Changes whenever the leader repositions this follower"/>
     <field name="load" id="8" type="uint8" sinceVersion="3"
            description="0 idle, 1 busy, 2 high. A higher load promises the next Append sooner."/>
+    <field name="confirmableIndex" id="9" type="int64" sinceVersion="5" description="No stale disk can lose the entries up to it"/>
   </sbe:message>
 
   <sbe:message name="AppendAccepted" id="3">
@@ -196,6 +197,21 @@
     <field name="isReply" id="10" type="uint8"/>
     <field name="catchUpBacklogNs" id="11" type="int64" sinceVersion="5"
            description="For how long the margin stays raised because commits have waited for a catch-up"/>
+  </sbe:message>
+
+  <!-- A learner asks a voter for the confirmable entries after previousIndex, or with -1 for no more. -->
+  <sbe:message name="LearnerSubscription" id="30" sinceVersion="5">
+    <field name="previousIndex" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- From a voter to each learner, periodically. To a subscriber, entries fill the rest. -->
+  <sbe:message name="LearnerUpdate" id="31" sinceVersion="5">
+    <field name="confirmableIndex" id="1" type="int64" description="The last entry that the sender may pass on"/>
+    <field name="confirmableTerm" id="2" type="int64"/>
+    <field name="leaderConfirmableIndex" id="3" type="int64" description="-1 unless the sender leads or follows a leader"/>
+    <field name="baseIndex" id="4" type="int64" description="The sender holds only the entries after this one"/>
+    <field name="previousTerm" id="5" type="int64" description="Of the entry before the first one of this message"/>
+    <field name="rank" id="6" type="uint8" description="A learner prefers a low one: 2 for the leader, 1 for its successor, else 0"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

@@ -7,6 +7,7 @@ import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.HistoryCommand;
 import io.holdfast.cli.admin.InstrumentsCommand;
+import io.holdfast.cli.admin.LearnerCommands;
 import io.holdfast.cli.admin.MembershipCommands;
 import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
@@ -82,6 +83,8 @@ public final class HoldfastCommand {
             MoveCommands.DrainGateway.class,
             MembershipCommands.AddGateway.class,
             MembershipCommands.RetireGateway.class,
+            LearnerCommands.AddLearner.class,
+            LearnerCommands.RemoveLearner.class,
             ReplaceMatcherCommand.class,
             NodeAdminCommands.Snapshot.class,
             NodeAdminCommands.ConfirmDisks.class,

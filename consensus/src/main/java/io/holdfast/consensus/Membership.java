@@ -59,9 +59,18 @@ public record Membership(int memberCount) {
 
     /** Returns the highest value that a quorum has reached. {@code values} has one element per member. */
     public long getQuorumValue(long[] values) {
+        return findQuorumValue(values, 0);
+    }
+
+    /** Returns the highest value that all members, or a quorum and one more, have reached. */
+    public long getSpareQuorumValue(long[] values) {
+        return findQuorumValue(values, Math.min(1, memberCount - 1));
+    }
+
+    private long findQuorumValue(long[] values, int spareCount) {
         long quorumValue = Long.MIN_VALUE;
         for (long value : values) {
-            if (value > quorumValue && isQuorum(findMembersAtLeast(values, value))) {
+            if (value > quorumValue && isQuorumWithout(findMembersAtLeast(values, value), spareCount)) {
                 quorumValue = value;
             }
         }

@@ -120,6 +120,11 @@ public interface ReplicatedLog extends Agent, LinkHandler {
         return true;
     }
 
+    /** Returns the handler of the learners' links. It throws MalformedMessageException, at which the owner closes the link. */
+    default LinkHandler getLearnerHandler() {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " serves no learners");
+    }
+
     /** Takes an operator's statement that this replica's disk was not restored. It holds until the process ends. */
     default void confirmDisk() {}
 

@@ -23,7 +23,12 @@ public final class NodeNames {
                 .findFirst()
                 .orElseThrow(() -> new CommandException(
                         CommandException.INVALID_INPUT,
-                        "the node '" + name + "' is not one of "
-                                + nodes.stream().map(NodeId::toString).collect(Collectors.joining(", "))));
+                        "the node '" + name + "' is not "
+                                + (nodes.isEmpty()
+                                        ? "in cluster.toml"
+                                        : "one of "
+                                                + nodes.stream()
+                                                        .map(NodeId::toString)
+                                                        .collect(Collectors.joining(", ")))));
     }
 }

@@ -37,10 +37,10 @@ public final class DataDirectories {
         }
     }
 
-    /** Only a matcher's directory has content besides the identity. */
+    /** Only a replica's directory has content besides the identity. */
     public static void formatDirectory(ClusterConfig config, NodeId node, Disk disk, long formatId) {
         config.getDataDirectory(disk, node).format(formatId, () -> {
-            if (node.kind() == NodeId.Kind.MATCHER) {
+            if (node.isReplica()) {
                 LogDirectory.format(disk);
             }
         });

@@ -25,6 +25,7 @@ import io.holdfast.matcher.operator.NodeControl;
 import io.holdfast.matcher.operator.OperatorService;
 import io.holdfast.matcher.operator.StatusReporter;
 import io.holdfast.matcher.repair.RecordExchange;
+import io.holdfast.matcher.repair.RecordServer;
 import io.holdfast.matcher.replica.ChecksumGuard;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.GatewayLossGate;
@@ -42,6 +43,7 @@ import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.ChecksumVoteDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
+import io.holdfast.protocol.sbe.FetchRecordsDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
@@ -213,6 +215,9 @@ final class EngineAgent implements Agent {
         router.setHandler(
                 NodeId.Kind.GATEWAY,
                 peerVersions.observeLinks(historyReplicator.observeLinks(gatewayInput), membership::onLinkOpened));
+        MatcherLinks learnerLinks = new MatcherLinks();
+        learnerLinks.addService(new RecordServer(engine, (_, _, _) -> {}), FetchRecordsDecoder.class);
+        router.setHandler(NodeId.Kind.LEARNER, learnerLinks);
         gatewayOutages = new GatewayOutageRecorder(environment.getClock(), history, engine, liveness);
         commandRecorder = new CommandRecorder(history);
         incidents = new IncidentRecorder(nodeId, environment.getClock(), history);

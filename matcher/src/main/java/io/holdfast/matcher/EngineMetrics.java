@@ -13,9 +13,10 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The metrics of the engine loop, and the state on which the readiness endpoint decides. */
-final class EngineMetrics {
+public final class EngineMetrics {
     /** An older status means that the consensus loop has stalled. */
     private static final long MAX_STATUS_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -23,25 +24,18 @@ final class EngineMetrics {
     private final Metrics metrics;
     private final Replica replica;
     private final Metrics.Counter electionCount;
-    private EngineCounters counters;
     private long countedTerm;
 
     EngineMetrics(Metrics metrics, Engine engine, Replica replica, ArchiveService archive, LogProxy log, Clock clock) {
         this.metrics = metrics;
         this.replica = replica;
-        counters = engine.getVenue().getCounters();
         electionCount = metrics.addCounter("elections", "Term changes seen while not recovering.");
         samplers = new MetricSamplers(metrics);
         samplers.addSampler(() -> {
-            counters = engine.getVenue().getCounters();
             LogStatus status = log.getStatus();
             metrics.setServing(
                     status.stallReason() == null && clock.getNanoTime() - status.sampleTimeNs() < MAX_STATUS_AGE_NS);
         });
-        samplers.addSampler(
-                new ScrubMetrics(metrics, "reports", engine.getStorageCounters().reports())::updateMetrics);
-        samplers.addSampler(new ScrubMetrics(
-                metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
         samplers.addSampler(new ScrubMetrics(metrics, "archive", archive.getCounters())::updateMetrics);
         samplers.addGauge(
                 "archive_bytes",
@@ -64,19 +58,41 @@ final class EngineMetrics {
                 "1 while this matcher has no leader, or its disk or matching is over 1 s behind.",
                 () -> metrics.isServing() ? 0 : 1);
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
-        samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         samplers.addGauge(
                 "absent_sessions",
                 "Sessions that have not logged on since a drain or a move.",
                 () -> engine.getSessions().countAbsentSessions());
-        samplers.addGauge("resting_orders", "Orders in the books.", () -> counters.restingOrderCount());
-        samplers.addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.clOrdIdCount());
-        samplers.addGauge("state_bytes", "Memory of the replicated state.", () -> counters.stateBytes());
-        samplers.addGauge("report_store_bytes", "Disk space of the report store.", () -> counters.storeBytes());
-        samplers.addCounter("order_requests", "Order requests applied.", () -> counters.orderRequestCount());
-        samplers.addCounter("reports", "Reports computed.", () -> counters.reportCount());
+        addStateMetrics(metrics, samplers, engine);
+    }
+
+    /** Adds the metrics that a learner has too. */
+    public static void addStateMetrics(Metrics metrics, MetricSamplers samplers, Engine engine) {
+        Supplier<EngineCounters> counters = engine.getVenue()::getCounters;
+        samplers.addSampler(
+                new ScrubMetrics(metrics, "reports", engine.getStorageCounters().reports())::updateMetrics);
+        samplers.addSampler(new ScrubMetrics(
+                metrics, "snapshot", engine.getStorageCounters().image())::updateMetrics);
+        samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
+        samplers.addGauge(
+                "resting_orders", "Orders in the books.", () -> counters.get().restingOrderCount());
+        samplers.addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.get().clOrdIdCount());
+        samplers.addGauge(
+                "state_bytes",
+                "Memory of the replicated state.",
+                () -> counters.get().stateBytes());
+        samplers.addGauge(
+                "report_store_bytes",
+                "Disk space of the report store.",
+                () -> counters.get().storeBytes());
         samplers.addCounter(
-                "malformed_commands", "Log commands that were skipped.", () -> counters.malformedMessageCount());
+                "order_requests",
+                "Order requests applied.",
+                () -> counters.get().orderRequestCount());
+        samplers.addCounter("reports", "Reports computed.", () -> counters.get().reportCount());
+        samplers.addCounter(
+                "malformed_commands",
+                "Log commands that were skipped.",
+                () -> counters.get().malformedMessageCount());
     }
 
     void onStateChanged(NodeState previousState) {

@@ -16,7 +16,7 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 
 /** Routes each link of one event loop by the kind of its peer. It closes the link of an unknown peer or of a malformed message. */
-final class LinkRouter implements LinkHandler {
+public final class LinkRouter implements LinkHandler {
 
     private final Map<NodeId.Kind, LinkHandler> handlers = new EnumMap<>(NodeId.Kind.class);
     private final ClusterConfig config;
@@ -27,14 +27,14 @@ final class LinkRouter implements LinkHandler {
 
     private final RefusalLog refusalLog;
 
-    LinkRouter(ClusterConfig config, int selfIndex, KnownGateways knownGateways, Clock clock) {
+    public LinkRouter(ClusterConfig config, int selfIndex, KnownGateways knownGateways, Clock clock) {
         this.knownGateways = knownGateways;
         this.refusalLog = new RefusalLog(clock);
         this.config = config;
         this.selfIndex = selfIndex;
     }
 
-    void setHandler(NodeId.Kind kind, LinkHandler handler) {
+    public void setHandler(NodeId.Kind kind, LinkHandler handler) {
         handlers.put(kind, handler);
     }
 

@@ -11,13 +11,13 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Dispatches the messages between matchers that are not the log's to the services of the engine loop. */
-final class MatcherLinks implements LinkHandler {
+public final class MatcherLinks implements LinkHandler {
     private final MessageChecker checker = new MessageChecker();
     private final Int2ObjectHashMap<LinkHandler> servicesByTemplateId = new Int2ObjectHashMap<>();
     private final List<LinkHandler> services = new ArrayList<>();
 
     /** {@code service} learns of every link, and gets the well-formed messages of {@code decoderClasses}. */
-    void addService(LinkHandler service, Class<?>... decoderClasses) {
+    public void addService(LinkHandler service, Class<?>... decoderClasses) {
         services.add(service);
         for (Class<?> decoderClass : decoderClasses) {
             checker.allowMessage(decoderClass);

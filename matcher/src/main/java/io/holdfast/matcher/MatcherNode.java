@@ -117,6 +117,7 @@ public final class MatcherNode implements Agent {
         LinkForwarder memberForwarder = engine.getMemberForwarder();
         LinkRouter memberRouter = new LinkRouter(config, index, knownGateways, consensusLoop.getClock());
         memberRouter.setHandler(NodeId.Kind.MATCHER, consensus.createLinkHandler(memberForwarder));
+        memberRouter.setHandler(NodeId.Kind.LEARNER, consensus.createLearnerHandler(memberForwarder));
         consensusChild.setAgent(
                 createConsensusAgent(transport.moveMatcherLinks(consensusLoop, memberRouter), memberForwarder));
 

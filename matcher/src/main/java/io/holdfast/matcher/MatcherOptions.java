@@ -73,6 +73,16 @@ public record MatcherOptions(
                 new Threading(config.isMatcherSingleThreaded(), PRODUCTION_RING_BYTES));
     }
 
+    public static MatcherOptions createForLearner(MatcherSettings settings) {
+        MatcherOptions options = createForProduction(settings);
+        return new MatcherOptions(
+                options.engineConfig.withoutWarmUp(),
+                options.logSizes,
+                options.linkOptions,
+                options.deliveryLimits,
+                options.threading);
+    }
+
     /** Small buffers, and limits that a warm-up's traffic reaches as rarely as production's does. */
     public static MatcherOptions createForWarmUp() {
         return new MatcherOptions(

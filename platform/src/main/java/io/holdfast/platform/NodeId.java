@@ -27,6 +27,11 @@ public record NodeId(Kind kind, int index) {
         return new NodeId(Kind.LEARNER, index);
     }
 
+    /** Tells whether the node holds the log and the state. */
+    public boolean isReplica() {
+        return kind == Kind.MATCHER || kind == Kind.LEARNER;
+    }
+
     @Override
     public String toString() {
         return kind.name().toLowerCase(Locale.ROOT) + "-" + index;

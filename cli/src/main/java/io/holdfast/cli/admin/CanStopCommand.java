@@ -53,6 +53,9 @@ public final class CanStopCommand extends AdminCommand {
     }
 
     private static Optional<String> findObstacle(ClusterFile file, OperatorClient client, NodeId node) {
+        if (node.kind() == NodeId.Kind.LEARNER) {
+            return Optional.empty();
+        }
         ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
         NodeStatus leader = status.findLeader().orElse(null);
         if (leader == null) {

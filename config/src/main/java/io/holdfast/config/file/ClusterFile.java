@@ -186,6 +186,20 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                 commit);
     }
 
+    /** Appends the table of {@code learner}, if the result is valid and {@code commit} then returns. */
+    public void addLearner(LearnerConfig learner, Runnable commit) {
+        writeAfterCommit(new TomlDocument(path).appendText(ClusterGenerator.formatLearner(learner)), commit);
+    }
+
+    /** Removes the table of a learner, if the result is valid and {@code commit} then returns. */
+    public void removeLearner(int id, Runnable commit) {
+        TomlDocument document = new TomlDocument(path);
+        Fields table = new NodeTables(document)
+                .listLearnerTables()
+                .get(config.learners().indexOf(config.getLearner(id)));
+        writeAfterCommit(document.removeTable(table, "id"), commit);
+    }
+
     private static void writeAfterCommit(TomlDocument document, Runnable commit) {
         validateNodeTables(document);
         commit.run();

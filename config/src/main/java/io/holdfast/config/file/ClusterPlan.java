@@ -148,13 +148,15 @@ public record ClusterPlan(
             throw new IllegalArgumentException(gatewayCount + " gateways and " + learnerCount
                     + " learners need more than " + PORT_COUNT + " ports; list more hosts in --gateway-hosts");
         }
-        List<LearnerConfig> learners = new ArrayList<>();
-        for (int id = 0; id < learnerCount; id++) {
-            String host = learnerHosts.get(id % learnerHosts.size());
-            int port = basePort + PORT_COUNT - PORTS_PER_LEARNER * (id + 1);
-            learners.add(new LearnerConfig(id, host, host, port, port + 1, port + 2, port + 3));
-        }
-        return learners;
+        return IntStream.range(0, learnerCount)
+                .mapToObj(id -> planLearner(id, learnerHosts.get(id % learnerHosts.size()), basePort))
+                .toList();
+    }
+
+    /** Returns the learner {@code id} with its default ports. */
+    public static LearnerConfig planLearner(int id, String host, int basePort) {
+        int port = basePort + PORT_COUNT - PORTS_PER_LEARNER * (id + 1);
+        return new LearnerConfig(id, host, host, port, port + 1, port + 2, port + 3);
     }
 
     /** Returns, for each element of {@code hosts}, how many earlier elements equal it. */

@@ -74,12 +74,16 @@ final class NodeTables {
         return gateways;
     }
 
+    /** Returns the learners' tables in ID order. */
+    List<Fields> listLearnerTables() {
+        return document.hasTable("learner")
+                ? sortById(document.getTables("learner", LEARNER_KEYS), LearnerConfig.MAX_COUNT)
+                : List.of();
+    }
+
     List<LearnerConfig> readLearners() {
-        if (!document.hasTable("learner")) {
-            return List.of();
-        }
         List<LearnerConfig> learners = new ArrayList<>();
-        for (Fields table : sortById(document.getTables("learner", LEARNER_KEYS), LearnerConfig.MAX_COUNT)) {
+        for (Fields table : listLearnerTables()) {
             String host = table.getHost("host");
             learners.add(new LearnerConfig(
                     (int) table.getLong("id", 0, LearnerConfig.MAX_COUNT - 1),

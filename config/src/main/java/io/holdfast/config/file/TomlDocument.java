@@ -107,6 +107,28 @@ final class TomlDocument {
         return new TomlDocument(file, newLines);
     }
 
+    /** Returns a copy without the lines from the header of {@code table} to its last key. Its {@code key} must have a line of its own. */
+    TomlDocument removeTable(Fields table, String key) {
+        int keyIndex = table.getLineNumber(key) - 1;
+        int startIndex = keyIndex;
+        while (startIndex >= 0 && !HEADER_PATTERN.matcher(lines.get(startIndex)).lookingAt()) {
+            startIndex--;
+        }
+        if (startIndex < 0) {
+            throw table.createError(key, "the table has no header, so it cannot be removed");
+        }
+        int lastIndex = keyIndex;
+        for (int index = keyIndex + 1;
+                index < lines.size()
+                        && !HEADER_PATTERN.matcher(lines.get(index)).lookingAt();
+                index++) {
+            lastIndex = KEY_PATTERN.matcher(lines.get(index)).lookingAt() ? index : lastIndex;
+        }
+        List<String> newLines = new ArrayList<>(lines);
+        newLines.subList(startIndex, lastIndex + 1).clear();
+        return new TomlDocument(file, newLines);
+    }
+
     void writeFile() {
         TextFiles.writeText(file, String.join("\n", lines) + "\n", TextFiles.Access.EVERYONE);
     }

@@ -55,6 +55,7 @@ final class Follower {
             return true;
         }
         followLeader(member, nowNs);
+        replica.leaderConfirmableIndex = append.confirmableIndex();
         replica.detector.setLeaderLoad(LeaderLoad.decodeLoad(append.load()));
         if (!gate.canAcknowledge() || log.isSuspended()) {
             resetMatch();
@@ -70,6 +71,7 @@ final class Follower {
         matchIndex = Math.max(matchIndex, append.previousIndex());
         boolean isStored = storeEntries(buffer, offset, end);
         log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+        replica.confirmableIndex = Math.max(replica.confirmableIndex, Math.min(append.confirmableIndex(), matchIndex));
         return isStored;
     }
 

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipOutput;
@@ -212,12 +211,11 @@ final class Leader implements LeadershipOutput {
         return lagMonitor.getHealthySet(nowNs);
     }
 
-    /** Tells whether all members, or a quorum and one more, held the entry at the last {@link #advanceCommitIndex}. */
-    boolean hasSpareCopy(long index) {
-        int holderSet = Membership.findMembersAtLeast(durableIndexes, index);
-        return replica.isLeading()
-                && (replica.membership.isQuorumWithout(holderSet, 1)
-                        || replica.membership.getComplement(holderSet) == 0);
+    /** Returns the last entry that all members, or a quorum and one more, held at the last {@link #advanceCommitIndex}. */
+    long getSpareCopyIndex() {
+        return replica.isLeading() && log.getCommitIndex() >= termStartIndex
+                ? replica.membership.getSpareQuorumValue(durableIndexes)
+                : 0;
     }
 
     int doWork(long nowNs) {

@@ -19,16 +19,12 @@ import io.holdfast.consensus.sbe.VoteGrantedDecoder;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotServer;
+import io.holdfast.consensus.wire.Inbox;
 import io.holdfast.platform.link.MalformedMessageException;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks the framing of a member's message, decodes it and passes it to the part of the protocol that owns it. */
 final class MessageDispatcher {
-    private static final int BODY_OFFSET = MessageHeaderDecoder.ENCODED_LENGTH;
-    private static final int MIN_VERSION = 2;
-    private static final int UNKNOWN_TEMPLATE = -1;
-
     private final Replica replica;
     private final LogClock logClock;
     private final LatencyMonitor latencyMonitor;
@@ -38,8 +34,9 @@ final class MessageDispatcher {
     private final SnapshotServer server;
     private final SnapshotInstaller installer;
     private final StorageRepair repair;
-    private final UnsafeBuffer message = new UnsafeBuffer();
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final Inbox inbox = new Inbox();
+    private final DirectBuffer message = inbox.getMessage();
+    private final MessageHeaderDecoder header = inbox.getHeader();
     private final StatusDecoder status = new StatusDecoder();
     private final ProbeDecoder probe = new ProbeDecoder();
     private final AppendDecoder append = new AppendDecoder();
@@ -79,12 +76,7 @@ final class MessageDispatcher {
 
     /** Returns false to leave the message unconsumed. Throws {@link MalformedMessageException}. */
     boolean dispatchMessage(int member, DirectBuffer buffer, int offset, int length, long nowNs) {
-        if (length < BODY_OFFSET) {
-            throw new MalformedMessageException("a message of " + length + " bytes has no header");
-        }
-        message.wrap(buffer, offset, length);
-        header.wrap(message, 0);
-        if (!checkHeader(length)) {
+        if (!inbox.wrapMessage(buffer, offset, length)) {
             return true;
         }
         switch (header.templateId()) {
@@ -129,23 +121,6 @@ final class MessageDispatcher {
         return true;
     }
 
-    /** Returns false for a message that only a later version knows. Its further fields are skipped by the decoders. */
-    private boolean checkHeader(int length) {
-        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID || header.version() < MIN_VERSION) {
-            throw new MalformedMessageException("a message has schema " + header.schemaId() + " version "
-                    + header.version() + ", expected schema " + MessageHeaderDecoder.SCHEMA_ID + " version "
-                    + MIN_VERSION + " or later");
-        }
-        int minBlockLength = getBlockLength(header.templateId());
-        if (minBlockLength == UNKNOWN_TEMPLATE && header.version() <= MessageHeaderDecoder.SCHEMA_VERSION) {
-            throw new MalformedMessageException("a message has the unknown template " + header.templateId());
-        }
-        if (header.blockLength() < minBlockLength || length < BODY_OFFSET + header.blockLength()) {
-            throw new MalformedMessageException("a message of template " + header.templateId() + " has a wrong length");
-        }
-        return minBlockLength != UNKNOWN_TEMPLATE;
-    }
-
     private void dispatchSnapshotMessage(int member, long nowNs) {
         switch (header.templateId()) {
             case SnapshotRequestDecoder.TEMPLATE_ID ->
@@ -168,29 +143,8 @@ final class MessageDispatcher {
                         chunk.limit(),
                         message.capacity() - chunk.limit(),
                         nowNs);
-            default -> throw new IllegalStateException("template " + header.templateId() + " has no handler");
+            default ->
+                throw new MalformedMessageException("a voter sent template " + header.templateId() + " to a voter");
         }
-    }
-
-    /** Returns the block length in {@link #MIN_VERSION}, which must not grow when a message gains a field. */
-    private static int getBlockLength(int templateId) {
-        return switch (templateId) {
-            case StatusDecoder.TEMPLATE_ID -> StatusDecoder.isFenceTermEncodingOffset();
-            case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.catchUpBacklogNsEncodingOffset();
-            case AppendDecoder.TEMPLATE_ID -> AppendDecoder.loadEncodingOffset();
-            case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
-            case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;
-            case VoteRequestDecoder.TEMPLATE_ID -> VoteRequestDecoder.BLOCK_LENGTH;
-            case VoteGrantedDecoder.TEMPLATE_ID -> VoteGrantedDecoder.BLOCK_LENGTH;
-            case HandoverDecoder.TEMPLATE_ID -> HandoverDecoder.BLOCK_LENGTH;
-            case SnapshotRequestDecoder.TEMPLATE_ID -> SnapshotRequestDecoder.BLOCK_LENGTH;
-            case SnapshotOfferDecoder.TEMPLATE_ID -> SnapshotOfferDecoder.BLOCK_LENGTH;
-            case SnapshotRefusalDecoder.TEMPLATE_ID -> SnapshotRefusalDecoder.BLOCK_LENGTH;
-            case ChunkRequestDecoder.TEMPLATE_ID -> ChunkRequestDecoder.BLOCK_LENGTH;
-            case ChunkDecoder.TEMPLATE_ID -> ChunkDecoder.BLOCK_LENGTH;
-            case RepairRequestDecoder.TEMPLATE_ID -> RepairRequestDecoder.BLOCK_LENGTH;
-            case RepairResponseDecoder.TEMPLATE_ID -> RepairResponseDecoder.BLOCK_LENGTH;
-            default -> UNKNOWN_TEMPLATE;
-        };
     }
 }

@@ -3,6 +3,7 @@ package io.holdfast.consensus.raft;
 import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.leadership.LeadershipTiming;
+import io.holdfast.consensus.storage.StorageLimits;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -133,5 +134,9 @@ public record RaftConfig(
 
         /** For simulations: every limit is reached after a few hundred entries. */
         public static final Sizes SMALL = new Sizes(8 << 10, 256 << 10, 64 << 10, 256 << 10, 200L << 20);
+
+        public StorageLimits getStorageLimits() {
+            return new StorageLimits(maxEntryLength, cacheBytes, segmentBytes);
+        }
     }
 }

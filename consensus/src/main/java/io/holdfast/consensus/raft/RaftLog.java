@@ -8,6 +8,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipPolicy;
+import io.holdfast.consensus.learner.LearnerServer;
 import io.holdfast.consensus.repair.StorageRepair;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
@@ -23,6 +24,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.platform.link.Transport;
 import java.util.BitSet;
@@ -61,6 +63,8 @@ public final class RaftLog implements ReplicatedLog {
     private final Election election;
     private final StatusBroadcaster broadcaster;
     private final MessageDispatcher dispatcher;
+    private final ConfirmationTracker confirmations;
+    private @Nullable LearnerServer learners;
     private LogTimers timers = LogTimers.NONE;
     private Role role = Role.RECOVERING;
     private long publishedTerm = -1;
@@ -78,7 +82,7 @@ public final class RaftLog implements ReplicatedLog {
         this.stateMachine = stateMachine;
         clock = environment.getClock();
         RaftConfig.Sizes sizes = config.sizes();
-        StorageLimits limits = new StorageLimits(sizes.maxEntryLength(), sizes.cacheBytes(), sizes.segmentBytes());
+        StorageLimits limits = sizes.getStorageLimits();
         int memberCount = config.getMembership().memberCount();
         log = new LogStore(environment, limits, config.isFormatted(), memberCount > 1);
         log.setWriteListener(this::onWriteCompleted);
@@ -114,6 +118,7 @@ public final class RaftLog implements ReplicatedLog {
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, policy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
+        confirmations = new ConfirmationTracker(replica, gate, witnesses, leader);
         dispatcher = new MessageDispatcher(
                 replica, logClock, latencyMonitor, election, leader, follower, server, installer, repair);
         for (int member = 0; member < config.selfIndex(); member++) {
@@ -281,11 +286,18 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public boolean isConfirmable(long index) {
-        LogPosition witnessed = witnesses.getPosition();
-        // Stopped gateways can later vouch for a bare majority, unless a forced recovery has just emptied them.
-        return (replica.clientCount == 0 && gate.hasBeenForced())
-                || (witnessed.getIndex() >= index && witnessed.getTerm() <= getCommitTerm())
-                || leader.hasSpareCopy(index);
+        confirmations.updateIndex();
+        return index <= confirmations.getConfirmableIndex();
+    }
+
+    @Override
+    public LinkHandler getLearnerHandler() {
+        // A cluster without learners needs neither their worker nor their buffers.
+        if (learners == null) {
+            learners = new LearnerServer(
+                    environment, log, snapshots, config.sizes().getStorageLimits(), confirmations);
+        }
+        return learners;
     }
 
     @Override
@@ -352,6 +364,7 @@ public final class RaftLog implements ReplicatedLog {
         int workCount = 0;
         if (replica.isLeading()) {
             leader.advanceCommitIndex();
+            confirmations.updateIndex();
             workCount += leader.doWork(nowNs);
             policy.reviewLeadership(nowNs);
             leader.checkTransferAndStepDown(policy.isReplacementOverdue(nowNs), nowNs);
@@ -374,6 +387,10 @@ public final class RaftLog implements ReplicatedLog {
         }
         installer.doWork(nowNs);
         repair.doWork(replica.getLeaderIndex(), nowNs);
+        if (learners != null) {
+            confirmations.updateIndex();
+            workCount += learners.doWork(nowNs);
+        }
         requestWakeUp(nowNs);
         return workCount;
     }

@@ -51,6 +51,12 @@ final class Replica {
     /** The member that the latest leader has designated to follow it. */
     int successorIndex = ReplicatedLog.NO_NODE;
 
+    /** See {@link ConfirmationTracker}. */
+    long confirmableIndex;
+
+    /** From the latest Append. This replica's log may not reach it. */
+    long leaderConfirmableIndex;
+
     private final LogPosition lastPosition = new LogPosition();
     private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
     private State state = State.SUSPECTING;

@@ -135,6 +135,7 @@ final class ReplicationStream {
                 .previousIndex(nextIndex - 1)
                 .previousTerm(log.getEntryTerm(nextIndex - 1))
                 .commitIndex(log.getCommitIndex())
+                .confirmableIndex(replica.confirmableIndex)
                 .baseIndex(log.getBaseIndex())
                 .lastIndex(log.getLastIndex())
                 .streamId(streamId)

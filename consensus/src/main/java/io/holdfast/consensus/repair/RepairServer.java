@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the members' requests for entries in turn, in any role, and also while this replica awaits a repair itself. */
-final class RepairServer {
+public final class RepairServer {
     private record Request(int member, long requestId, long firstIndex, long lastIndex, long term) {}
 
     private final LogStore log;
@@ -19,21 +19,21 @@ final class RepairServer {
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private @Nullable Request current;
 
-    RepairServer(LogStore log, SnapshotManager snapshots, Outbox outbox) {
+    public RepairServer(LogStore log, SnapshotManager snapshots, Outbox outbox) {
         this.log = log;
         this.snapshots = snapshots;
         this.outbox = outbox;
         reader = log.createRepairReader();
     }
 
-    void onRequest(int member, RepairRequestDecoder request) {
+    public void onRequest(int member, RepairRequestDecoder request) {
         requests.removeIf(queued -> queued.member() == member);
         requests.add(
                 new Request(member, request.requestId(), request.firstIndex(), request.lastIndex(), request.term()));
     }
 
     /** {@code isRepairExhausted} tells whether no peer has what this replica lacks itself. */
-    void doWork(boolean isRepairExhausted) {
+    public void doWork(boolean isRepairExhausted) {
         while (current != null || !requests.isEmpty()) {
             if (current == null) {
                 current = requests.remove();

@@ -6,6 +6,8 @@ import io.holdfast.consensus.sbe.AppendRejectedEncoder;
 import io.holdfast.consensus.sbe.ChunkEncoder;
 import io.holdfast.consensus.sbe.ChunkRequestEncoder;
 import io.holdfast.consensus.sbe.HandoverEncoder;
+import io.holdfast.consensus.sbe.LearnerSubscriptionEncoder;
+import io.holdfast.consensus.sbe.LearnerUpdateEncoder;
 import io.holdfast.consensus.sbe.MessageHeaderEncoder;
 import io.holdfast.consensus.sbe.ProbeEncoder;
 import io.holdfast.consensus.sbe.RepairRequestEncoder;
@@ -48,6 +50,8 @@ public final class Outbox {
     private final ChunkEncoder chunk = new ChunkEncoder();
     private final RepairRequestEncoder repairRequest = new RepairRequestEncoder();
     private final RepairResponseEncoder repairResponse = new RepairResponseEncoder();
+    private final LearnerSubscriptionEncoder subscribe = new LearnerSubscriptionEncoder();
+    private final LearnerUpdateEncoder learnerUpdate = new LearnerUpdateEncoder();
 
     public Outbox(int memberCount) {
         links = new Link[memberCount];
@@ -194,6 +198,20 @@ public final class Outbox {
                 .previousTerm(previousTerm)
                 .result((short) result);
         send(member, RepairResponseEncoder.BLOCK_LENGTH, entries, 0, length);
+    }
+
+    public void sendSubscribe(int member, long previousIndex) {
+        subscribe.wrapAndApplyHeader(buffer, 0, header).previousIndex(previousIndex);
+        send(member, LearnerSubscriptionEncoder.BLOCK_LENGTH);
+    }
+
+    /** Returns the encoder to fill before {@link #sendLearnerUpdate}. */
+    public LearnerUpdateEncoder startLearnerUpdate() {
+        return learnerUpdate.wrapAndApplyHeader(buffer, 0, header);
+    }
+
+    public boolean sendLearnerUpdate(int learner, DirectBuffer entries, int offset, int length) {
+        return send(learner, LearnerUpdateEncoder.BLOCK_LENGTH, entries, offset, length);
     }
 
     private void broadcastMessage(int blockLength) {

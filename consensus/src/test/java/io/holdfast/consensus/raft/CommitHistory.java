@@ -26,6 +26,11 @@ final class CommitHistory {
         return lastTimestampNs;
     }
 
+    /** Declares that a forced recovery has lost the entries after {@code index}. */
+    void dropEntriesAfter(long index) {
+        stateHashes.subList((int) index, stateHashes.size()).clear();
+    }
+
     /** Accepts one timestamp that is lower than its predecessor. */
     void allowStepBack() {
         mayStepBack = true;

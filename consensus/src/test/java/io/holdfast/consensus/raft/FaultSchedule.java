@@ -33,7 +33,7 @@ final class FaultSchedule {
     private static final List<String> PATH_PREFIXES =
             List.of("", "", "raft/0", "raft/spare", "raft/checkpoint", "state/", "incoming/");
 
-    private final SimulatedCluster cluster;
+    final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final SimulatedNetwork network;
     private final SimulatedDisk.Image[] backups;

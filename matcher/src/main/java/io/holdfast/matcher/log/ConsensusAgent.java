@@ -69,7 +69,12 @@ public final class ConsensusAgent implements Agent {
 
     /** Returns the handler of the links between matchers. {@code services} gets the messages that are not the log's. */
     public LinkHandler createLinkHandler(LinkHandler services) {
-        return new MemberLinks(log, services);
+        return new MemberLinks(() -> log, services);
+    }
+
+    /** Like {@link #createLinkHandler}, for the links of learners. */
+    public LinkHandler createLearnerHandler(LinkHandler services) {
+        return new MemberLinks(log::getLearnerHandler, services);
     }
 
     /** Calls {@code onDone} from a later {@link #doWork}, once the process may exit. */

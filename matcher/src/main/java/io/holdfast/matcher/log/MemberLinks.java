@@ -5,14 +5,15 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import java.nio.ByteOrder;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
-/** Splits the traffic between matchers: the log's schema stays on this loop, and the rest goes to the engine's services. */
-record MemberLinks(LinkHandler log, LinkHandler services) implements LinkHandler {
+/** Splits the traffic between replicas: the log's schema stays on this loop, and the rest goes to the engine's services. */
+public record MemberLinks(Supplier<LinkHandler> log, LinkHandler services) implements LinkHandler {
     @Override
     public void onLinkOpened(Link link) {
         services.onLinkOpened(link);
-        log.onLinkOpened(link);
+        log.get().onLinkOpened(link);
     }
 
     @Override
@@ -20,7 +21,7 @@ record MemberLinks(LinkHandler log, LinkHandler services) implements LinkHandler
         if (length < Messages.HEADER_LENGTH
                 || buffer.getChar(offset + MessageHeaderDecoder.schemaIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN)
                         != MessageHeaderDecoder.SCHEMA_ID) {
-            return log.onMessage(link, buffer, offset, length);
+            return log.get().onMessage(link, buffer, offset, length);
         }
         // Every service repeats its messages, so one that a stalled engine has no room for must not block the log's.
         services.onMessage(link, buffer, offset, length);
@@ -30,6 +31,6 @@ record MemberLinks(LinkHandler log, LinkHandler services) implements LinkHandler
     @Override
     public void onLinkClosed(Link link, String reason) {
         services.onLinkClosed(link, reason);
-        log.onLinkClosed(link, reason);
+        log.get().onLinkClosed(link, reason);
     }
 }

@@ -6,6 +6,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -83,8 +84,20 @@ public final class NodeControl {
         return CommandOutcome.OK;
     }
 
-    CommandOutcome setMatcherAddress(int matcherIndex, String host, int port) {
-        if (!isMatcherIndex(matcherIndex) || !ClusterFile.isHost(host) || port < 1 || port > MAX_PORT) {
+    CommandOutcome setMatcherAddress(SetMatcherAddressDecoder request) {
+        return setMatcherAddress(request, matcherCount, addressBook);
+    }
+
+    static CommandOutcome setMatcherAddress(
+            SetMatcherAddressDecoder request, int matcherCount, AddressBook addressBook) {
+        int matcherIndex = request.matcherIndex();
+        int port = request.port();
+        String host = request.ipAddress();
+        if (matcherIndex < 0
+                || matcherIndex >= matcherCount
+                || !ClusterFile.isHost(host)
+                || port < 1
+                || port > MAX_PORT) {
             return CommandOutcome.INVALID;
         }
         LOG.info("the address of matcher-{} is now {}:{}", matcherIndex, host, port);

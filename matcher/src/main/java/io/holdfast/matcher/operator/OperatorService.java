@@ -258,8 +258,7 @@ public final class OperatorService implements LinkHandler {
                         control.takeSnapshot());
             case SetMatcherAddressDecoder.TEMPLATE_ID -> {
                 setMatcherAddress.wrapAndApplyHeader(buffer, offset, header);
-                CommandOutcome outcome = control.setMatcherAddress(
-                        setMatcherAddress.matcherIndex(), setMatcherAddress.ipAddress(), setMatcherAddress.port());
+                CommandOutcome outcome = control.setMatcherAddress(setMatcherAddress);
                 OperatorReplies.sendResult(link, setMatcherAddress.commandId(), outcome);
             }
             default -> throw new IllegalStateException("templateId " + templateId + " is allowed but not handled");

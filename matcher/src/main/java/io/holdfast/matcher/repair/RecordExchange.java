@@ -2,13 +2,11 @@ package io.holdfast.matcher.repair;
 
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.store.MissingRecord;
-import io.holdfast.engine.store.PositionRange;
 import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.platform.link.MalformedMessageException;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchRecordsDecoder;
 import io.holdfast.protocol.sbe.FetchRecordsEncoder;
@@ -18,7 +16,6 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.RecordLostEncoder;
 import io.holdfast.protocol.sbe.StoredRecordsDecoder;
-import io.holdfast.protocol.sbe.StoredRecordsEncoder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +52,7 @@ public final class RecordExchange implements LinkHandler {
     private final List<NodeId> members;
     private final boolean stopsOnLoss;
     private final LossShutdown shutdown;
+    private final RecordServer server;
 
     /** The last answer to each peer. It outlasts the link. */
     private final Map<Integer, ServedLoss> servedLosses = new TreeMap<>();
@@ -63,7 +61,7 @@ public final class RecordExchange implements LinkHandler {
     private @Nullable String waitReason;
     private long nextWarningNs = Long.MIN_VALUE;
 
-    /** {@code stopAfterFlush} stops the node once its links have been written. */
+    /** {@code stopAfterFlush} stops the node once its links have been written. A learner's {@code selfIndex} is {@code memberCount}. */
     public RecordExchange(
             Environment environment,
             Engine engine,
@@ -79,6 +77,9 @@ public final class RecordExchange implements LinkHandler {
         this.members =
                 IntStream.range(0, memberCount).mapToObj(NodeId::ofMatcher).toList();
         this.stopsOnLoss = stopsOnLoss;
+        this.server = new RecordServer(
+                engine,
+                (peerIndex, position, location) -> servedLosses.put(peerIndex, new ServedLoss(position, location)));
     }
 
     public static Class<?>[] getMessageTypes() {
@@ -99,8 +100,7 @@ public final class RecordExchange implements LinkHandler {
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         Peer peer = Objects.requireNonNull(connectedPeers.get(link.getPeer().index()));
         switch (Messages.getTemplateId(buffer, offset)) {
-            case FetchRecordsDecoder.TEMPLATE_ID ->
-                serveRequest(peer, new FetchRecordsDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
+            case FetchRecordsDecoder.TEMPLATE_ID -> server.onMessage(link, buffer, offset, length);
             case StoredRecordsDecoder.TEMPLATE_ID ->
                 applyResponse(peer, new StoredRecordsDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
             default -> applyLoss(peer, new RecordLostDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
@@ -209,30 +209,6 @@ public final class RecordExchange implements LinkHandler {
         }
     }
 
-    private void serveRequest(Peer peer, FetchRecordsDecoder request) {
-        PositionRange range = new PositionRange(request.position(), request.endPosition());
-        if (!MissingRecord.isValidRange(range)) {
-            throw new MalformedMessageException("FetchRecords has an invalid range: " + range);
-        }
-        if (peer.isBeingServed) {
-            return;
-        }
-        peer.isBeingServed = true;
-        engine.readRecords(range, request.reclaimPass(), request.isHistoryForked() == Flag.TRUE, response -> {
-            peer.isBeingServed = false;
-            servedLosses.put(peer.index, new ServedLoss(range.start(), response.loss()));
-            int length = new StoredRecordsEncoder()
-                    .wrapAndApplyHeader(output, 0, headerEncoder)
-                    .position(range.start())
-                    .isFinal(Messages.toFlag(response.loss() != null))
-                    .putRecords(response.encodedRecords(), 0, response.encodedRecords().length)
-                    .limit();
-            if (!peer.link.offer(output, 0, length)) {
-                peer.link.close("the send buffer has no space for StoredRecords");
-            }
-        });
-    }
-
     private void applyLoss(Peer peer, RecordLostDecoder notice) {
         for (ServedLoss served : servedLosses.values()) {
             if (stopsOnLoss && served.location != null && served.position == notice.position()) {
@@ -275,8 +251,6 @@ public final class RecordExchange implements LinkHandler {
 
         @Nullable
         Round pendingRound;
-
-        boolean isBeingServed;
 
         Peer(Link link) {
             this.link = link;

@@ -153,7 +153,7 @@ public final class LinkTransport implements Transport {
     }
 
     /**
-     * Opens every link to a matcher on the loop of {@code target}, with {@code handler} in place of the one that was given
+     * Opens every link to a matcher or learner on the loop of {@code target}, with {@code handler} in place of the one that was given
      * to {@link #listen} or {@link #dial}. The handshakes stay on this loop. The target loop must run the returned agent.
      */
     public LinkGroup moveMatcherLinks(Environment target, LinkHandler handler) {
@@ -248,7 +248,7 @@ public final class LinkTransport implements Transport {
             connection.close();
             return null;
         }
-        if (matcherLinkMover == null || hello.nodeId().kind() != NodeId.Kind.MATCHER) {
+        if (matcherLinkMover == null || !hello.nodeId().isReplica()) {
             return links.openLink(connection, hello, generations, handler);
         }
         return matcherLinkMover.moveConnection(connection, hello, generations);

@@ -1,0 +1,300 @@
+package io.holdfast.consensus.learner;
+
+import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.StateMachine;
+import io.holdfast.consensus.repair.StorageRepair;
+import io.holdfast.consensus.sbe.ChunkDecoder;
+import io.holdfast.consensus.sbe.LearnerUpdateDecoder;
+import io.holdfast.consensus.sbe.MessageHeaderDecoder;
+import io.holdfast.consensus.sbe.RepairResponseDecoder;
+import io.holdfast.consensus.sbe.SnapshotOfferDecoder;
+import io.holdfast.consensus.sbe.SnapshotRefusalDecoder;
+import io.holdfast.consensus.snapshot.Applier;
+import io.holdfast.consensus.snapshot.SnapshotInstaller;
+import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.consensus.storage.Entries;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.StorageLimits;
+import io.holdfast.consensus.wire.Inbox;
+import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.Agent;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.ScrubCounters;
+import io.holdfast.platform.Worker;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.MalformedMessageException;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A learner's copy of the log. It stores and applies only confirmable entries, so it never truncates one. */
+public final class LearnerLog implements Agent, LinkHandler {
+    public static final long NEVER = Long.MIN_VALUE;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LearnerLog.class);
+
+    /**
+     * The identity and the limits of one learner.
+     *
+     * @param isFormatted whether the data directory was formatted, so that a missing log means loss
+     */
+    public record Config(
+            int learnerId,
+            Membership membership,
+            boolean isFormatted,
+            StorageLimits limits,
+            long snapshotThresholdBytes,
+            long snapshotBytesPerSecond) {}
+
+    private final Inbox inbox = new Inbox();
+    private final LearnerUpdateDecoder update = new LearnerUpdateDecoder();
+    private final Config config;
+    private final Environment environment;
+    private final LogStore log;
+    private final Outbox outbox;
+    private final Applier applier;
+    private final SnapshotManager snapshots;
+    private final SnapshotInstaller installer;
+    private final StorageRepair repair;
+    private final SourceSelector selector;
+    private final FreshnessTracker freshness = new FreshnessTracker();
+    private int subscribedMember = ReplicatedLog.NO_NODE;
+
+    /** Recovers the log from disk, which blocks. The owner dials every voter with this handler. */
+    public LearnerLog(Config config, Environment environment, StateMachine stateMachine) {
+        this.config = config;
+        this.environment = environment;
+        StorageLimits limits = config.limits();
+        int voterCount = config.membership().memberCount();
+        log = new LogStore(environment, limits, config.isFormatted(), /* hasPeers= */ true);
+        outbox = new Outbox(voterCount);
+        applier = new Applier(log, stateMachine, environment.getClock());
+        Worker worker = environment.createWorker("raft-snapshot");
+        snapshots = new SnapshotManager(
+                log,
+                applier,
+                stateMachine,
+                environment,
+                worker,
+                config.snapshotThresholdBytes(),
+                limits.segmentBytes());
+        installer = new SnapshotInstaller(
+                environment, log, snapshots, outbox, worker, limits, voterCount, config.snapshotBytesPerSecond());
+        repair = new StorageRepair(
+                environment,
+                log,
+                snapshots,
+                installer,
+                outbox,
+                limits,
+                /* selfIndex= */ voterCount,
+                config.membership());
+        selector = new SourceSelector(voterCount, config.learnerId());
+    }
+
+    /** Returns the latest monotonic time as of which every confirmable entry is applied, or {@link #NEVER}. */
+    public long getCurrentAsOfNs() {
+        return freshness.getCurrentAsOfNs();
+    }
+
+    /** Returns the highest confirmable index that this process knows. Only a snapshot, or a replay at the start, applies more. */
+    public long getConfirmableIndex() {
+        return freshness.getConfirmableIndex();
+    }
+
+    public long getAppliedIndex() {
+        return applier.getAppliedIndex();
+    }
+
+    public long getDurableIndex() {
+        return log.getDurableIndex();
+    }
+
+    public long getLastTerm() {
+        return log.getLastTerm();
+    }
+
+    /** Returns the voter that sends the entries, or NO_NODE. */
+    public int getSource() {
+        return subscribedMember;
+    }
+
+    public @Nullable String getDamage() {
+        return repair.getDamage();
+    }
+
+    public ScrubCounters getScrubCounters() {
+        return log.getCounters();
+    }
+
+    public void requestSnapshot() {
+        snapshots.requestSnapshot();
+    }
+
+    @Override
+    public int doWork(long loopTimeNs) {
+        long nowNs = environment.getClock().getNanoTime();
+        log.doWork(nowNs);
+        if (!log.isSuspended()) {
+            log.advanceCommitIndex(log.getLastIndex());
+        }
+        int workCount = applier.doWork();
+        if (freshness.onApplied(applier.getAppliedIndex())) {
+            log.setReplacement(false);
+        }
+        followSource(nowNs);
+        snapshots.doWork(Long.MAX_VALUE, /* isServing= */ false, /* hasTurn= */ true);
+        installer.doWork(nowNs);
+        repair.doWork(ReplicatedLog.NO_NODE, nowNs);
+        return workCount;
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        outbox.setLink(link.getPeer().index(), link);
+    }
+
+    /** Returns false while the disk lags. Throws {@link MalformedMessageException}. */
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        if (!inbox.wrapMessage(buffer, offset, length)) {
+            return true;
+        }
+        int member = link.getPeer().index();
+        long nowNs = environment.getClock().getNanoTime();
+        DirectBuffer message = inbox.getMessage();
+        MessageHeaderDecoder header = inbox.getHeader();
+        switch (header.templateId()) {
+            case LearnerUpdateDecoder.TEMPLATE_ID -> {
+                update.wrapAndApplyHeader(message, 0, header);
+                return onUpdate(member, message, nowNs);
+            }
+            case SnapshotRefusalDecoder.TEMPLATE_ID ->
+                installer.onRefusal(
+                        member,
+                        new SnapshotRefusalDecoder()
+                                .wrapAndApplyHeader(message, 0, header)
+                                .transferId());
+            case SnapshotOfferDecoder.TEMPLATE_ID -> {
+                SnapshotOfferDecoder offer = new SnapshotOfferDecoder().wrapAndApplyHeader(message, 0, header);
+                observeTerm(offer.term());
+                installer.onOffer(member, offer.transferId(), message, offer.limit(), nowNs);
+            }
+            case ChunkDecoder.TEMPLATE_ID -> {
+                ChunkDecoder chunk = new ChunkDecoder().wrapAndApplyHeader(message, 0, header);
+                installer.onChunk(member, chunk, message, chunk.limit(), length - chunk.limit(), nowNs);
+            }
+            case RepairResponseDecoder.TEMPLATE_ID -> {
+                RepairResponseDecoder response = new RepairResponseDecoder().wrapAndApplyHeader(message, 0, header);
+                repair.onResponse(member, response, message, response.limit(), length, nowNs);
+            }
+            default ->
+                throw new MalformedMessageException("a voter sent template " + header.templateId() + " to a learner");
+        }
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        int member = link.getPeer().index();
+        outbox.setLink(member, null);
+        selector.onLinkReset(member);
+        installer.onLinkClosed(member);
+        repair.onLinkReset(member);
+        subscribedMember = subscribedMember == member ? ReplicatedLog.NO_NODE : subscribedMember;
+    }
+
+    private void followSource(long nowNs) {
+        long lastIndex = log.getLastIndex();
+        int source = log.isSuspended() ? ReplicatedLog.NO_NODE : selector.selectSource(lastIndex, nowNs);
+        if (source != ReplicatedLog.NO_NODE && !selector.canSendEntries(source, lastIndex)) {
+            if (installer.canRequestRepair(nowNs)) {
+                installer.requestInstall(source, source, lastIndex + 1, nowNs);
+            }
+            source = ReplicatedLog.NO_NODE;
+        }
+        if (source == subscribedMember) {
+            return;
+        }
+        if (subscribedMember != ReplicatedLog.NO_NODE) {
+            outbox.sendSubscribe(subscribedMember, LearnerServer.NOT_SUBSCRIBED);
+        }
+        subscribedMember = source;
+        if (source != ReplicatedLog.NO_NODE) {
+            LOG.debug("Reading the entries after {} from matcher-{}", lastIndex, source);
+            outbox.sendSubscribe(source, lastIndex);
+        }
+    }
+
+    private boolean onUpdate(int member, DirectBuffer message, long nowNs) {
+        if (!checkEntry(member, update.confirmableIndex(), update.confirmableTerm())) {
+            return true;
+        }
+        observeTerm(update.confirmableTerm());
+        selector.onUpdate(member, update.confirmableIndex(), update.baseIndex(), update.rank());
+        if (update.limit() < message.capacity() && !log.isSuspended() && !storeEntries(member, message, nowNs)) {
+            return false;
+        }
+        freshness.onUpdate(update.confirmableIndex(), update.leaderConfirmableIndex(), nowNs);
+        return true;
+    }
+
+    /** Takes whatever continues the log, also from a previous source. Returns false if the log has no room for all of it. */
+    private boolean storeEntries(int member, DirectBuffer message, long nowNs) {
+        int start = update.limit();
+        int end = message.capacity();
+        long previousIndex = end - start < Entries.HEADER_LENGTH ? 0 : Entries.getIndex(message, start) - 1;
+        Entries.validateEntries(
+                message,
+                start,
+                end,
+                previousIndex,
+                update.previousTerm(),
+                update.confirmableTerm(),
+                config.limits().maxEntryLength());
+        if (previousIndex > log.getLastIndex() || !checkEntry(member, previousIndex, update.previousTerm())) {
+            return true;
+        }
+        selector.onEntriesReceived(nowNs);
+        installer.cancelDownload("a voter's log reaches back far enough");
+        for (int offset = start; offset < end; offset += Entries.getEncodedLength(message, offset)) {
+            long index = Entries.getIndex(message, offset);
+            long term = Entries.getTerm(message, offset);
+            if (!checkEntry(member, index, term)) {
+                return true;
+            }
+            if (index > log.getLastIndex()
+                    && !log.append(
+                            term,
+                            Entries.getTimestampNs(message, offset),
+                            message,
+                            offset + Entries.HEADER_LENGTH,
+                            Entries.getPayloadLength(message, offset))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Stops the node, and returns false, if a voter's confirmable entry cannot be in one log with this one's entries. */
+    private boolean checkEntry(int member, long index, long term) {
+        long ownIndex = Math.clamp(index, log.getBaseIndex(), log.getLastIndex());
+        long ownTerm = log.getEntryTerm(ownIndex);
+        if (term == ownTerm || Long.signum(term - ownTerm) == Long.signum(index - ownIndex)) {
+            return true;
+        }
+        environment.stopNode(
+                "committed entry " + Math.min(index, ownIndex) + " differs from that of matcher-" + member
+                        + ": the cluster has lost entries that this learner holds. Keep a copy of the data directory and start on an empty one");
+        return false;
+    }
+
+    private void observeTerm(long term) {
+        if (term > log.getHardState().term()) {
+            log.advanceTerm(term);
+        }
+    }
+}

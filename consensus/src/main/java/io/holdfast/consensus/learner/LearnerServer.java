@@ -1,0 +1,180 @@
+package io.holdfast.consensus.learner;
+
+import io.holdfast.consensus.repair.RepairServer;
+import io.holdfast.consensus.sbe.ChunkRequestDecoder;
+import io.holdfast.consensus.sbe.LearnerSubscriptionDecoder;
+import io.holdfast.consensus.sbe.MessageHeaderDecoder;
+import io.holdfast.consensus.sbe.RepairRequestDecoder;
+import io.holdfast.consensus.sbe.SnapshotRequestDecoder;
+import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.consensus.snapshot.SnapshotServer;
+import io.holdfast.consensus.storage.Entries;
+import io.holdfast.consensus.storage.EntryRange;
+import io.holdfast.consensus.storage.LogReader;
+import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.StorageLimits;
+import io.holdfast.consensus.wire.Inbox;
+import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.Clock;
+import io.holdfast.platform.Environment;
+import io.holdfast.platform.link.Link;
+import io.holdfast.platform.link.LinkHandler;
+import io.holdfast.platform.link.MalformedMessageException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/**
+ * Serves a voter's confirmable entries, snapshots and repairs to learners. Nothing that a learner does reaches the protocol or holds
+ * back the log.
+ */
+public final class LearnerServer implements LinkHandler {
+    /** Every learner's ID is below it. */
+    public static final int MAX_LEARNER_COUNT = 16;
+
+    static final long NOT_SUBSCRIBED = -1;
+    static final long UPDATE_INTERVAL_NS = 40_000_000;
+    private static final int MAX_QUEUED_BYTES = 256 * 1024;
+
+    /** One learner's position. It outlasts the link, because its reader has buffers. */
+    private static final class Cursor {
+        final int learner;
+        final LogReader reader;
+        long sentIndex = NOT_SUBSCRIBED;
+        long updateDueNs = Long.MIN_VALUE;
+
+        Cursor(int learner, LogReader reader) {
+            this.learner = learner;
+            this.reader = reader;
+        }
+    }
+
+    private final Outbox outbox = new Outbox(MAX_LEARNER_COUNT);
+    private final Inbox inbox = new Inbox();
+    private final EntryRange range = new EntryRange();
+    private final List<Cursor> cursors = new ArrayList<>();
+    private final Clock clock;
+    private final LogStore log;
+    private final VoterView voter;
+    private final SnapshotServer snapshotServer;
+    private final RepairServer repairServer;
+    private final int maxMessageBytes;
+
+    public LearnerServer(
+            Environment environment, LogStore log, SnapshotManager snapshots, StorageLimits limits, VoterView voter) {
+        this.log = log;
+        this.voter = voter;
+        clock = environment.getClock();
+        maxMessageBytes = limits.getChunkBytes();
+        snapshotServer = new SnapshotServer(
+                log,
+                snapshots,
+                outbox,
+                environment.getDisk(),
+                environment.createWorker("learner-snapshot"),
+                limits,
+                MAX_LEARNER_COUNT);
+        repairServer = new RepairServer(log, snapshots, outbox);
+    }
+
+    @Override
+    public void onLinkOpened(Link link) {
+        int learner = link.getPeer().index();
+        if (learner >= MAX_LEARNER_COUNT) {
+            link.close("the ID of " + link.getPeer() + " is not below " + MAX_LEARNER_COUNT);
+            return;
+        }
+        outbox.setLink(learner, link);
+        getCursor(learner).sentIndex = NOT_SUBSCRIBED;
+    }
+
+    /** Throws {@link MalformedMessageException}. */
+    @Override
+    public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+        if (!outbox.isCurrent(link) || !inbox.wrapMessage(buffer, offset, length)) {
+            return true;
+        }
+        int learner = link.getPeer().index();
+        DirectBuffer message = inbox.getMessage();
+        MessageHeaderDecoder header = inbox.getHeader();
+        switch (header.templateId()) {
+            case LearnerSubscriptionDecoder.TEMPLATE_ID ->
+                getCursor(learner).sentIndex = new LearnerSubscriptionDecoder()
+                        .wrapAndApplyHeader(message, 0, header)
+                        .previousIndex();
+            case SnapshotRequestDecoder.TEMPLATE_ID ->
+                snapshotServer.onSnapshotRequest(
+                        learner,
+                        new SnapshotRequestDecoder().wrapAndApplyHeader(message, 0, header),
+                        clock.getNanoTime());
+            case ChunkRequestDecoder.TEMPLATE_ID ->
+                snapshotServer.onChunkRequest(
+                        learner, new ChunkRequestDecoder().wrapAndApplyHeader(message, 0, header), clock.getNanoTime());
+            case RepairRequestDecoder.TEMPLATE_ID ->
+                repairServer.onRequest(learner, new RepairRequestDecoder().wrapAndApplyHeader(message, 0, header));
+            default -> throw new MalformedMessageException("a learner sent template " + header.templateId());
+        }
+        return true;
+    }
+
+    @Override
+    public void onLinkClosed(Link link, String reason) {
+        if (outbox.isCurrent(link)) {
+            outbox.setLink(link.getPeer().index(), null);
+        }
+    }
+
+    /** Sends each learner at most one message, and returns how many held entries. */
+    public int doWork(long nowNs) {
+        repairServer.doWork(/* isRepairExhausted= */ false);
+        int workCount = 0;
+        for (int i = 0; i < cursors.size(); i++) {
+            Cursor cursor = cursors.get(i);
+            if (outbox.getQueuedBytes(cursor.learner) < MAX_QUEUED_BYTES) {
+                workCount += sendUpdate(cursor, nowNs);
+            }
+        }
+        return workCount;
+    }
+
+    private int sendUpdate(Cursor cursor, long nowNs) {
+        long confirmableIndex = voter.getConfirmableIndex();
+        if (confirmableIndex < log.getBaseIndex()) {
+            return 0;
+        }
+        int length = 0;
+        long lastIndex = cursor.sentIndex;
+        if (lastIndex >= log.getBaseIndex()
+                && lastIndex < confirmableIndex
+                && cursor.reader.read(lastIndex + 1, maxMessageBytes, range)) {
+            for (; lastIndex < Math.min(range.getLastIndex(), confirmableIndex); lastIndex++) {
+                length += Entries.getEncodedLength(range.getBuffer(), range.getOffset() + length);
+            }
+        } else if (nowNs < cursor.updateDueNs) {
+            return 0;
+        }
+        cursor.updateDueNs = nowNs + UPDATE_INTERVAL_NS;
+        outbox.startLearnerUpdate()
+                .confirmableIndex(confirmableIndex)
+                .confirmableTerm(log.getEntryTerm(confirmableIndex))
+                .leaderConfirmableIndex(voter.getLeaderConfirmableIndex())
+                .baseIndex(log.getBaseIndex())
+                .previousTerm(length == 0 ? 0 : log.getEntryTerm(cursor.sentIndex))
+                .rank((short) voter.getSourceRank());
+        if (!outbox.sendLearnerUpdate(cursor.learner, range.getBuffer(), range.getOffset(), length) || length == 0) {
+            return 0;
+        }
+        cursor.sentIndex = lastIndex;
+        return 1;
+    }
+
+    private Cursor getCursor(int learner) {
+        return cursors.stream()
+                .filter(cursor -> cursor.learner == learner)
+                .findFirst()
+                .orElseGet(() -> {
+                    cursors.add(new Cursor(learner, log.createReader(1)));
+                    return cursors.getLast();
+                });
+    }
+}

@@ -1,0 +1,16 @@
+package io.holdfast.consensus.learner;
+
+/** What a voter tells learners about itself. */
+public interface VoterView {
+    long NO_LEADER = -1;
+    int LEADER_RANK = 2;
+
+    /** Returns the last entry of this log that only a forced recovery can lose. */
+    long getConfirmableIndex();
+
+    /** Returns the leader's {@link #getConfirmableIndex}, or {@link #NO_LEADER}. */
+    long getLeaderConfirmableIndex();
+
+    /** Returns how much work for a learner would delay orders here: 2 on the leader, 1 on its successor, else 0. */
+    int getSourceRank();
+}

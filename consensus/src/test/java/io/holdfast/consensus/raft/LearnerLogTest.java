@@ -1,0 +1,173 @@
+package io.holdfast.consensus.raft;
+
+import static io.holdfast.consensus.raft.SimulatedCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedDisk;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LearnerLogTest {
+    private SimulatedCluster cluster;
+    private SimulatedLearner learner;
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void appliesTheVotersEntriesThroughFaults(long seed) {
+        FaultSchedule schedule = new FaultSchedule(seed);
+        cluster = schedule.cluster;
+        learner = new SimulatedLearner(cluster);
+        RandomGenerator random = cluster.simulator.getRandom();
+        for (int count = 0; count < 6; count++) {
+            cluster.simulator.schedule(random.nextLong(1000 * MS), () -> injectLearnerFault(random));
+        }
+
+        schedule.run();
+        cluster.runFor(1000 * MS);
+        learner.node.resume();
+
+        learner.waitUntilCurrent();
+        assertThat(learner.node.getStopReason()).isEmpty();
+    }
+
+    @Test
+    void appliesEntryOfBareMajorityOnlyOnceGatewayHasSeenIt() {
+        startCluster(3);
+        cluster.getNode(cluster.findFollower(1)).kill();
+        long lastSpareIndex = cluster.getLog(cluster.findLeader()).getLastIndex();
+        cluster.runFor(100 * MS);
+
+        assertThat(cluster.history.getLastIndex()).isGreaterThan(lastSpareIndex + 20);
+        assertThat(learner.log.getAppliedIndex()).isLessThanOrEqualTo(lastSpareIndex);
+
+        cluster.gateways.startAll();
+        learner.waitUntilCurrent();
+    }
+
+    @Test
+    void readsFromFollowerAndReplacesSilentOneWithin300Ms() {
+        startCluster(5);
+        int source = learner.log.getSource();
+        assertThat(source).isNotEqualTo(cluster.findLeader());
+
+        cluster.getNode(source).pause();
+        cluster.runFor(250 * MS);
+        long index = cluster.history.getLastIndex();
+        cluster.runFor(50 * MS);
+
+        assertThat(learner.log.getAppliedIndex()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
+    void replacesSourceThatSendsLessThanTheLogGrows() {
+        startCluster(5);
+        int source = learner.log.getSource();
+
+        cluster.simulator
+                .getNetwork()
+                .setLinkConditions(
+                        cluster.getNode(source), learner.node, LinkConditions.IDEAL.withBitsPerSecond(2_000_000));
+
+        assertThat(cluster.waitUntil("another source", () -> learner.log.getSource() != source))
+                .isLessThan(3000 * MS);
+        learner.waitUntilCurrent();
+    }
+
+    @Test
+    void becomesNoMoreRecentWithoutLeader() {
+        startCluster(3);
+        List.of(cluster.findLeader(), cluster.findFollower(1))
+                .forEach(member -> cluster.getNode(member).pause());
+        cluster.runFor(100 * MS);
+        long currentAsOfNs = learner.log.getCurrentAsOfNs();
+
+        cluster.runFor(1000 * MS);
+
+        assertThat(learner.log.getCurrentAsOfNs()).isEqualTo(currentAsOfNs);
+    }
+
+    @Test
+    void holdsBackNoLogWhileItIsSlow() {
+        startCluster(3);
+        long term = cluster.getLog(0).getTerm();
+
+        cluster.simulator
+                .getNetwork()
+                .setIngressConditions(learner.node, LinkConditions.IDEAL.withBitsPerSecond(100_000));
+        cluster.runFor(5000 * MS);
+
+        for (int member = 0; member < cluster.size; member++) {
+            assertThat(cluster.getLog(member).getSnapshotIndex()).isGreaterThan(cluster.history.getLastIndex() - 500);
+            assertThat(cluster.getLog(member).getTerm()).isEqualTo(term);
+        }
+        assertThat(learner.log.getAppliedIndex()).isLessThan(cluster.history.getLastIndex() - 2000);
+        cluster.simulator.getNetwork().setIngressConditions(learner.node, LinkConditions.IDEAL);
+        learner.waitUntilCurrent();
+    }
+
+    @Test
+    void stopsIfForcedRecoveryHasLostItsEntries() {
+        startCluster(3);
+        int survivor = cluster.findFollower(1);
+        cluster.getNode(survivor).kill();
+        cluster.gateways.startAll();
+        cluster.waitForCommits();
+        learner.waitUntilCurrent();
+        cluster.gateways.setCounts(0, 0);
+        cluster.setLoadIntervalNs(0);
+        for (int member = 0; member < cluster.size; member++) {
+            if (member != survivor) {
+                cluster.getNode(member).kill();
+                cluster.wipeDisk(member);
+            }
+            cluster.getNode(member).start();
+        }
+        cluster.runFor(200 * MS);
+        cluster.history.dropEntriesAfter(cluster.getLog(survivor).getLastIndex());
+
+        IntStream.range(0, cluster.size)
+                .forEach(member -> cluster.getNode(member)
+                        .execute(() -> cluster.getLog(member).forceRecovery(0)));
+
+        cluster.waitUntil("the learner's stop", () -> !learner.node.isRunning());
+        assertThat(learner.node.getStopReason().orElseThrow())
+                .contains("the cluster has lost entries that this learner holds");
+    }
+
+    private static LongStream listSeeds() {
+        return LongStream.range(0, Integer.getInteger("holdfast.seedCount", 40));
+    }
+
+    private void startCluster(int size) {
+        cluster = SimulatedCluster.startLoaded(1, size);
+        learner = new SimulatedLearner(cluster);
+        cluster.runFor(300 * MS);
+        learner.waitUntilCurrent();
+    }
+
+    private void injectLearnerFault(RandomGenerator random) {
+        int kind = random.nextInt(5);
+        if (kind == 0) {
+            learner.node.pause();
+            return;
+        }
+        learner.node.powerOff();
+        SimulatedDisk disk = learner.node.getDisk();
+        List<String> paths = disk.listAllFiles();
+        String path = paths.get(random.nextInt(paths.size()));
+        if (kind == 1) {
+            disk.wipe();
+        } else if (kind == 2) {
+            disk.removeFiles(path);
+        } else if (kind == 3 && disk.getFileSize(path) > 0) {
+            disk.corruptByte(path, random.nextLong(disk.getFileSize(path)));
+        }
+        learner.node.start();
+    }
+}

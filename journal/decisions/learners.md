@@ -1,0 +1,31 @@
+# Learners
+
+## Problem
+
+Market data and a distant standby need a copy of the state that no order waits for, and that may be slow, far away or dead.
+
+## How a learner gets entries
+
+| option | outcome |
+| --- | --- |
+| A follower without a vote, in the leader's streams | Rejected without a build. Every array and set over the members would need a mask. A new link voids acknowledgements, a lagging member holds back the log, and the leader would send every entry once more. It would also get entries that are later truncated. |
+| The learner requests each batch | Rejected without a build. It adds a round trip to every entry, which is 20 ms for a standby. |
+| The learner subscribes at one voter of its choice | Chosen. A voter keeps one index for it. Flow control is the link's queue, and the learner needs no acknowledgements. |
+
+Every entry that any voter passes on is final, so the learner takes whatever continues its log, from any link, and subscriptions need no IDs.
+
+## Which entries
+
+A committed entry can still be lost if only a bare majority holds it, no gateway has seen it, and one disk is stale. A learner that had applied it would
+have to stop, and its feed would have shown a trade that never happened. So voters send only confirmable entries. A follower could tell that from the
+gateways' statuses alone, but those come every 10 to 50 ms. The leader therefore adds its own confirmable index to each Append.
+
+## No membership
+
+The matchers do not list their learners. A key in `credentials.csv` admits one, which they reload while running. So adding one needs no log
+entry and no cluster version, and nothing can wait for a learner by mistake.
+
+## Not holding back the log
+
+Learners have their own snapshot server, whose transfers the snapshot manager does not see. The price is that a download fails when its source
+publishes the next snapshot. A standby on a slow link will need resumable downloads, or a lease on the files.
