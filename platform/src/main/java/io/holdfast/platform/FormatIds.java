@@ -60,7 +60,7 @@ public record FormatIds(List<Long> values) {
     }
 
     public boolean coversMajority() {
-        return countKnownIds() > values.size() / 2;
+        return countKnownIds() >= Membership.getQuorumSize(values.size());
     }
 
     public boolean conflictsWith(FormatIds other) {

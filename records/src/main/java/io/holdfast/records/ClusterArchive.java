@@ -1,6 +1,5 @@
 package io.holdfast.records;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
@@ -10,6 +9,7 @@ import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.Flag;

@@ -2,9 +2,9 @@ package io.holdfast.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import java.time.LocalDate;
 import java.util.List;

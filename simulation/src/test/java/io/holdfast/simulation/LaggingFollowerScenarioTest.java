@@ -4,7 +4,7 @@ import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import java.time.Duration;

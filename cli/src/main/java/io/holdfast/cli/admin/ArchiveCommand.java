@@ -1,13 +1,13 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.file.ClusterFile;
-import io.holdfast.consensus.Membership;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.platform.Membership;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.records.ClusterArchive;
 import io.holdfast.records.MoveTarget;

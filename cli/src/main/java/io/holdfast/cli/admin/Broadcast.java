@@ -7,20 +7,15 @@ import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.NodeId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /** The result of sending one request to several nodes, where one node's failure does not stop the rest. */
 record Broadcast(List<NodeId> confirmedNodes, List<CommandException> failures) {
     static Broadcast sendToNodes(OperatorClient client, List<NodeId> nodes, NodeRequest request) {
-        return sendToEachNode(client, nodes, _ -> request);
-    }
 
-    static Broadcast sendToEachNode(
-            OperatorClient client, List<NodeId> nodes, Function<NodeId, NodeRequest> createRequest) {
         Broadcast broadcast = new Broadcast(new ArrayList<>(), new ArrayList<>());
         for (NodeId node : nodes) {
             try {
-                client.sendCommand(node, createRequest.apply(node), "the request to " + node);
+                client.sendCommand(node, request, "the request to " + node);
                 broadcast.confirmedNodes.add(node);
             } catch (CommandException e) {
                 broadcast.failures.add(e);

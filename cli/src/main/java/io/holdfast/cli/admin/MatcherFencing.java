@@ -1,12 +1,12 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.Generations;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.GenerationFence;
 import java.time.Instant;
@@ -102,7 +102,7 @@ final class MatcherFencing {
     private boolean isFenceDurable(List<NodeId> holders) {
         boolean hasGateway = holders.stream().anyMatch(node -> node.kind() == NodeId.Kind.GATEWAY);
         return membership.isQuorumWithout(
-                Membership.toSet(holders), hasGateway ? 0 : membership.getToleratedOldDiskCount());
+                Membership.toSet(holders), hasGateway ? 0 : membership.getToleratedStaleDiskCount());
     }
 
     private long queryHighestValue(ToLongFunction<Generations> selectValue) {

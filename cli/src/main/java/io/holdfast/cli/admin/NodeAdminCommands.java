@@ -1,7 +1,6 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.file.ClusterFile;
-import io.holdfast.consensus.Membership;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Output.Row;
@@ -10,6 +9,7 @@ import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
@@ -215,10 +215,7 @@ public final class NodeAdminCommands {
 
         private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {
             requireLossRecording(status);
-            int reachedMatcherSet = status.nodes().stream()
-                    .filter(node -> node.isMatcher() && node.state() != null)
-                    .mapToInt(node -> Membership.toSet(node.node().index()))
-                    .sum();
+            int reachedMatcherSet = Membership.toSet(status.listReachableNodes());
             return Broadcast.sendToNodes(
                     client,
                     matchers,

@@ -2,7 +2,6 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.file.ClusterFile;
-import io.holdfast.consensus.Membership;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Polling;
@@ -10,6 +9,7 @@ import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

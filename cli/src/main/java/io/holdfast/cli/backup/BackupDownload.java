@@ -2,7 +2,6 @@ package io.holdfast.cli.backup;
 
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Fingerprints;
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
@@ -16,6 +15,7 @@ import io.holdfast.platform.AlignedBuffer;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.records.ClusterArchive;

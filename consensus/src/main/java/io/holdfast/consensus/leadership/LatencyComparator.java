@@ -1,7 +1,7 @@
 package io.holdfast.consensus.leadership;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.TransferReason;
+import io.holdfast.platform.Membership;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.learner;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.repair.StorageRepair;
@@ -20,6 +19,7 @@ import io.holdfast.consensus.wire.Inbox;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;

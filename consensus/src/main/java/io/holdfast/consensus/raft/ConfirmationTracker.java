@@ -1,7 +1,10 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.learner.VoterView;
+import io.holdfast.consensus.recovery.ClientWitnesses;
+import io.holdfast.consensus.recovery.RecoveryGate;
 
 /** Tracks up to which entry this replica's log is {@linkplain ReplicatedLog#isConfirmable confirmable}. */
 final class ConfirmationTracker implements VoterView {

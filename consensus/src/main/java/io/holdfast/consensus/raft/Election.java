@@ -1,13 +1,15 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LeaderChange;
-import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipPolicy;
+import io.holdfast.consensus.recovery.RecoveryGate;
 import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.storage.HardState;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.platform.Membership;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.recovery.RecoveryGate;
 import io.holdfast.consensus.sbe.AppendDecoder;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.storage.Entries;

@@ -1,6 +1,6 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.platform.Membership;
 
 /** Tells a leader which followers lag, and whether its commits wait for one of them. */
 final class FollowerLagMonitor {

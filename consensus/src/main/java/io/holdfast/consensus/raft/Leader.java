@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipOutput;

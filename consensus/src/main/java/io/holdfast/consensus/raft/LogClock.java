@@ -86,7 +86,7 @@ final class LogClock {
         isUpdateDue = false;
         updatedNs = nowNs;
         hasAgreement &= gapNs < AGREEMENT_TIMEOUT_NS;
-        boolean hasQuorum = replica.membership.isQuorum(replica.getHeardSet(nowNs));
+        boolean hasQuorum = replica.membership.isQuorum(replica.getReachableSet(nowNs));
         long offsetNs = computeAgreedOffsetNs(nowNs);
         boolean isDecrease = offsetNs + MAX_OWN_SKEW_NS < agreedOffsetNs;
         // Statuses that a pause or a partition has delayed look like slow clocks, until they are replaced or expire.

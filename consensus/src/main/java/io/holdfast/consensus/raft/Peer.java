@@ -1,15 +1,17 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.leadership.LatencyEstimate;
 import io.holdfast.consensus.leadership.MemberView;
+import io.holdfast.consensus.recovery.PeerStatus;
 import io.holdfast.consensus.sbe.ProbeDecoder;
 import io.holdfast.consensus.sbe.StatusDecoder;
 import io.holdfast.platform.DelayEstimator;
+import io.holdfast.platform.Membership;
 
 /** The latest Status and Probe that another member has sent on its current link. */
-final class Peer implements MemberView {
+final class Peer implements MemberView, PeerStatus {
     private static final long MAX_PROBE_REPLY_AGE_NS = 1_000_000_000L;
 
     /** Long enough for a member that stalls now and then, as on a lossy link, to rank behind the others. */
@@ -39,9 +41,6 @@ final class Peer implements MemberView {
     boolean isDiskConfirmed;
     boolean hasUnrecordedLoss;
     long forceCommandId;
-
-    /** False for a release that would stop at the entry of {@code StateMachine.createDataLossEntry}. */
-    boolean canRecordLoss;
 
     boolean offersVote;
     boolean isFitToLead;
@@ -107,7 +106,7 @@ final class Peer implements MemberView {
         isDiskConfirmed = status.flags().isDiskConfirmed();
         hasUnrecordedLoss = status.hasUnrecordedLoss() == 1;
         forceCommandId = status.forceCommandId();
-        canRecordLoss = status.hasUnrecordedLoss() != StatusDecoder.hasUnrecordedLossNullValue();
+
         offersVote = status.flags().offersVote();
         isFitToLead = status.flags().isFitToLead();
         isSnapshotDue = status.flags().isSnapshotDue();
@@ -244,5 +243,45 @@ final class Peer implements MemberView {
     @Override
     public double getMeanLatencyNs() {
         return meanLatencyNs;
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public LogPosition getLastPosition() {
+        return last;
+    }
+
+    @Override
+    public LogPosition getDurablePosition() {
+        return durable;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public boolean isReplacement() {
+        return isReplacement;
+    }
+
+    @Override
+    public boolean isDiskConfirmed() {
+        return isDiskConfirmed;
+    }
+
+    @Override
+    public boolean hasUnrecordedLoss() {
+        return hasUnrecordedLoss;
+    }
+
+    @Override
+    public long getForceCommandId() {
+        return forceCommandId;
     }
 }

@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.leadership.LeadershipTiming;
 import io.holdfast.consensus.storage.StorageLimits;
+import io.holdfast.platform.Membership;
 import java.net.InetSocketAddress;
 import java.util.List;
 

@@ -2,13 +2,14 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogTimers;
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipPolicy;
 import io.holdfast.consensus.learner.LearnerServer;
+import io.holdfast.consensus.recovery.ClientWitnesses;
+import io.holdfast.consensus.recovery.RecoveryGate;
 import io.holdfast.consensus.repair.StorageRepair;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
@@ -20,6 +21,7 @@ import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.Worker;
@@ -226,7 +228,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public @Nullable String findWaitReason() {
         long nowNs = clock.getNanoTime();
-        int writingSet = replica.getHeardSet(nowNs) & ~replica.getStalledSet(nowNs);
+        int writingSet = replica.getReachableSet(nowNs) & ~replica.getStalledSet(nowNs);
         if (replica.membership.isQuorum(writingSet)) {
             return gate.findWaitReason();
         }

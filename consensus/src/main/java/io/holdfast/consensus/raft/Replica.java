@@ -1,12 +1,15 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LeaderChange;
-import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.MemberView;
+import io.holdfast.consensus.recovery.LocalReplica;
+import io.holdfast.consensus.recovery.PeerStatus;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.Membership;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The state that all parts of the protocol share, and its transitions. */
-final class Replica {
+final class Replica implements LocalReplica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     enum State {
@@ -88,7 +91,8 @@ final class Replica {
     }
 
     /** Returns this replica and the members whose Status is recent. */
-    int getHeardSet(long nowNs) {
+    @Override
+    public int getReachableSet(long nowNs) {
         int heardSet = selfSet;
         for (Peer peer : peers) {
             heardSet |= peer.isReachable(nowNs) ? Membership.toSet(peer.index) : 0;
@@ -131,7 +135,7 @@ final class Replica {
         return Math.min(latency.majorityDelayNs, config.timing().getBaseTimeoutNs());
     }
 
-    /** Returns the members of {@link #getHeardSet} whose disks have stalled. */
+    /** Returns the members of {@link #getReachableSet} whose disks have stalled. */
     int getStalledSet(long nowNs) {
         int stalledSet = diskMonitor.isStalled() ? selfSet : 0;
         for (Peer peer : peers) {
@@ -167,7 +171,8 @@ final class Replica {
         return state == State.LEADING;
     }
 
-    int getLeaderIndex() {
+    @Override
+    public int getLeaderIndex() {
         return leaderIndex;
     }
 
@@ -183,11 +188,13 @@ final class Replica {
         linkEpoch++;
     }
 
-    long getTerm() {
+    @Override
+    public long getTerm() {
         return log.getHardState().term();
     }
 
-    LogPosition getLastPosition() {
+    @Override
+    public LogPosition getLastPosition() {
         return lastPosition.set(log.getLastTerm(), log.getLastIndex());
     }
 
@@ -202,7 +209,8 @@ final class Replica {
     }
 
     /** Adopts a term that a fence began. It has no election whose outcome would be worth a timeout. */
-    void observeFence(long term) {
+    @Override
+    public void observeFence(long term) {
         if (term > getTerm()) {
             log.advanceTerm(term);
         } else if (term < getTerm() || state != State.WAITING) {
@@ -228,5 +236,35 @@ final class Replica {
         }
         state = newState;
         leaderIndex = newLeaderIndex;
+    }
+
+    @Override
+    public int getIndex() {
+        return config.selfIndex();
+    }
+
+    @Override
+    public Membership getMembership() {
+        return membership;
+    }
+
+    @Override
+    public LogStore getLog() {
+        return log;
+    }
+
+    @Override
+    public PeerStatus[] getPeers() {
+        return peers;
+    }
+
+    @Override
+    public int getClientCount() {
+        return clientCount;
+    }
+
+    @Override
+    public long getAbsenceTimeoutNs() {
+        return config.timing().getAbsenceTimeoutNs();
     }
 }

@@ -1,6 +1,8 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.recovery.RecoveryGate;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotManager;
 
@@ -37,7 +39,7 @@ final class StatusBroadcaster {
     }
 
     void doWork(long nowNs) {
-        int heardMembers = replica.getHeardSet(nowNs);
+        int heardMembers = replica.getReachableSet(nowNs);
         int summary = (heardMembers << 16)
                 | ((getSupportedLeader() + 1) << 8)
                 | (replica.diskMonitor.isStalled() ? 16 : 0)

@@ -1,8 +1,8 @@
 package io.holdfast.consensus.repair;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.storage.LogGap;
 import io.holdfast.consensus.wire.Outbox;
+import io.holdfast.platform.Membership;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 

@@ -1,6 +1,5 @@
 package io.holdfast.consensus.repair;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.sbe.RepairRequestDecoder;
 import io.holdfast.consensus.sbe.RepairResponseDecoder;
@@ -12,6 +11,7 @@ import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.link.MalformedMessageException;
 import java.util.Objects;
 import org.agrona.DirectBuffer;

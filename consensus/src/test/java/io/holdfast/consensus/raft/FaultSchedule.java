@@ -3,10 +3,10 @@ package io.holdfast.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
@@ -183,7 +183,7 @@ final class FaultSchedule {
         SimulatedNode node = cluster.getNode(member);
         node.powerOff();
         node.getDisk().getFaults().clearFailures();
-        boolean mayBeOld = oldDiskMembers.cardinality() < new Membership(cluster.size).getToleratedOldDiskCount();
+        boolean mayBeOld = oldDiskMembers.cardinality() < new Membership(cluster.size).getToleratedStaleDiskCount();
         List<String> paths = node.getDisk().listAllFiles();
         int kind = random.nextInt(4);
         if (kind == 0 && mayBeOld && backups[member] != null) {

@@ -1,9 +1,9 @@
 package io.holdfast.consensus.raft;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.learner.LearnerLog;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.simulation.SimulatedNode;

@@ -1,6 +1,6 @@
 package io.holdfast.consensus.recovery;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.platform.Membership;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.holdfast.control.operator;
 
 import io.holdfast.control.Polling;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
@@ -74,7 +75,9 @@ public record ClusterStatus(List<NodeStatus> nodes) {
                 .filter(node -> node.state() == NodeState.FOLLOWER || node.state() == NodeState.CANDIDATE)
                 .count();
         return findLeader().isEmpty()
-                && voterCount > nodes.stream().filter(NodeStatus::isMatcher).count() / 2;
+                && voterCount
+                        >= Membership.getQuorumSize((int)
+                                nodes.stream().filter(NodeStatus::isMatcher).count());
     }
 
     /** Lists the nodes that do not serve, for an error message. */

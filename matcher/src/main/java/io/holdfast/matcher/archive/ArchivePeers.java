@@ -1,9 +1,9 @@
 package io.holdfast.matcher.archive;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.engine.archive.ArchiveBlock;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;

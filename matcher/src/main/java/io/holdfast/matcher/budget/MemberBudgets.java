@@ -1,6 +1,6 @@
 package io.holdfast.matcher.budget;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;

@@ -7,6 +7,7 @@ import io.holdfast.consensus.TransferReason;
 import io.holdfast.matcher.repair.ScrubMetrics;
 import io.holdfast.matcher.replica.GatewayLiveness;
 import io.holdfast.matcher.replica.MetricSamplers;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +46,7 @@ final class LogMetrics {
         samplers.addGauge(
                 "tolerated_failures",
                 "On the leader, how many more matchers can fail without an outage. 0 on the others.",
-                () -> Math.max(0, Integer.bitCount(log.getHealthySet()) - matcherCount / 2 - 1));
+                () -> new Membership(matcherCount).countToleratedFailures(log.getHealthySet()));
         samplers.addGauge("reachable_gateways", "Gateways reached both ways.", liveness::countReachableGateways);
         samplers.addSampler(new ScrubMetrics(metrics, "log", log.getScrubCounters())::updateMetrics);
         addFailoverMetrics(metrics, samplers, log, matcherCount, liveness);

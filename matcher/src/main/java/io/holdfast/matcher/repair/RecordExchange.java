@@ -4,6 +4,7 @@ import io.holdfast.engine.Engine;
 import io.holdfast.engine.store.MissingRecord;
 import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -181,7 +182,7 @@ public final class RecordExchange implements LinkHandler {
                 .toList();
         if (awaitedMembers.isEmpty() && !stopsOnLoss) {
             repairer.skipLostRecord();
-        } else if (!awaitedMembers.isEmpty() && ended.answerCount >= members.size() / 2) {
+        } else if (!awaitedMembers.isEmpty() && ended.answerCount + 1 >= Membership.getQuorumSize(members.size())) {
             // An awaited member may need this one's snapshot before it can tell.
             repairer.extendFileAndPostpone();
         } else {

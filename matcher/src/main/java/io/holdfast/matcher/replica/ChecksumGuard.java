@@ -1,7 +1,7 @@
 package io.holdfast.matcher.replica;
 
-import io.holdfast.consensus.Membership;
 import io.holdfast.consensus.Role;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;

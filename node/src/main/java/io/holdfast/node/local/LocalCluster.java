@@ -14,6 +14,7 @@ import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.node.NodeCommands;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -256,7 +257,8 @@ public final class LocalCluster implements AutoCloseable {
         long exitedMatcherCount =
                 exitedNodes.stream().filter(NodeStatus::isMatcher).count();
         if (exitedNodes.size() > exitedMatcherCount
-                || exitedMatcherCount > getConfig().matchers().size() / 2) {
+                || exitedMatcherCount
+                        >= Membership.getQuorumSize(getConfig().matchers().size())) {
             NodeProcess process = getProcess(exitedNodes.getLast().node());
             throw new CommandException(process.name() + " has exited; " + process.getLogFile() + " ends with: "
                     + process.readLastLogLine());

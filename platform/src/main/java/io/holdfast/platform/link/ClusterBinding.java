@@ -5,6 +5,7 @@ import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.Generations;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
@@ -201,7 +202,7 @@ public final class ClusterBinding implements PeerFilter {
                     agreeingCount++;
                 }
             }
-            if (agreeingCount > matcherIds.length / 2) {
+            if (agreeingCount >= Membership.getQuorumSize(matcherIds.length)) {
                 return merged;
             }
         }
@@ -209,7 +210,8 @@ public final class ClusterBinding implements PeerFilter {
     }
 
     private void stopIfMajorityIsForeign() {
-        if (Arrays.stream(matcherIds).filter(ids::conflictsWith).count() > matcherIds.length / 2) {
+        if (Arrays.stream(matcherIds).filter(ids::conflictsWith).count()
+                >= Membership.getQuorumSize(matcherIds.length)) {
             environment.stopNode("the data directory of " + nodeId + " is from another `holdfast format` than those of "
                     + "a majority of the matchers. To join their cluster, move it aside and start on an empty one");
         }

@@ -94,6 +94,17 @@ class ArchitectureTest {
         checkDependencies(ROOT_PACKAGE, module, allowedModules);
     }
 
+    @Test
+    void recoveryGateAndLearnersUseNothingOfRaft() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..consensus.recovery..", "..consensus.learner..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..consensus.raft..")
+                .check(PRODUCT_CLASSES);
+    }
+
     @ParameterizedTest(name = "{0}.{1} may use: {2}")
     @CsvSource(
             delimiter = ':',

@@ -1,5 +1,6 @@
-package io.holdfast.consensus.raft;
+package io.holdfast.consensus.recovery;
 
+import io.holdfast.consensus.LogPosition;
 import io.holdfast.platform.NodeId;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -7,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What the gateways have reported: the highest commit that any has seen, and the terms that each has fenced. */
-final class ClientWitnesses {
+public final class ClientWitnesses {
     private static final long UNREGISTERED = -1;
 
     private final LogPosition position = new LogPosition();
@@ -15,12 +16,12 @@ final class ClientWitnesses {
     private long[] fenceTerms = new long[0];
     private BitSet retiredIds = new BitSet();
 
-    ClientWitnesses(int clientCount) {
+    public ClientWitnesses(int clientCount) {
         setClients(clientCount, retiredIds);
     }
 
     /** The count never falls, because a gateway that was once known may have seen a commit. */
-    void setClients(int idCount, BitSet newRetiredIds) {
+    public void setClients(int idCount, BitSet newRetiredIds) {
         int knownCount = fenceTerms.length;
         fenceTerms = Arrays.copyOf(fenceTerms, Math.max(knownCount, idCount));
         Arrays.fill(fenceTerms, knownCount, fenceTerms.length, UNREGISTERED);
@@ -28,14 +29,14 @@ final class ClientWitnesses {
     }
 
     /** A process that has not registered can raise the position, but cannot tell what its predecessor saw. */
-    void onReport(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered) {
+    public void onReport(int clientIndex, long term, long index, long fenceTerm, boolean isRegistered) {
         if (clientIndex >= 0 && clientIndex < fenceTerms.length) {
             position.raiseTo(report.set(term, index));
             fenceTerms[clientIndex] = isRegistered ? fenceTerm : UNREGISTERED;
         }
     }
 
-    LogPosition getPosition() {
+    public LogPosition getPosition() {
         return position;
     }
 

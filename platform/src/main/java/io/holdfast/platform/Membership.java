@@ -1,6 +1,5 @@
-package io.holdfast.consensus;
+package io.holdfast.platform;
 
-import io.holdfast.platform.NodeId;
 import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,7 +53,17 @@ public record Membership(int memberCount) {
 
     /** Tells whether {@code memberSet} remains a quorum when any {@code excludedCount} of its members are removed. */
     public boolean isQuorumWithout(int memberSet, int excludedCount) {
-        return Integer.bitCount(memberSet) - excludedCount > memberCount / 2;
+        return Integer.bitCount(memberSet) - excludedCount >= getQuorumSize(memberCount);
+    }
+
+    /** Returns how many members of {@code memberSet} can fail while the others remain a quorum. */
+    public int countToleratedFailures(int memberSet) {
+        return Math.max(0, Integer.bitCount(memberSet) - getQuorumSize(memberCount));
+    }
+
+    /** For a caller that counts members and has no set of them. */
+    public static int getQuorumSize(int memberCount) {
+        return memberCount / 2 + 1;
     }
 
     /** Returns the highest value that a quorum has reached. {@code values} has one element per member. */
@@ -77,8 +86,8 @@ public record Membership(int memberCount) {
         return quorumValue;
     }
 
-    /** Returns how many undetected old disks a recovery must survive: with one absent member, a minority. */
-    public int getToleratedOldDiskCount() {
+    /** Returns how many undetected stale disks a recovery must survive: with one absent member, a minority. */
+    public int getToleratedStaleDiskCount() {
         return Math.max(1, memberCount / 2 - 1);
     }
 

@@ -1,4 +1,4 @@
-package io.holdfast.consensus;
+package io.holdfast.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

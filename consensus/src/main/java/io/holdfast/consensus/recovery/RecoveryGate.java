@@ -1,6 +1,7 @@
-package io.holdfast.consensus.raft;
+package io.holdfast.consensus.recovery;
 
-import io.holdfast.consensus.raft.RecoveryEvidence.OwnDisk;
+import io.holdfast.consensus.LogPosition;
+import io.holdfast.consensus.recovery.RecoveryEvidence.OwnDisk;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted replica, whose disk may be old, damaged or empty, from breaking a promise that it has forgotten. It
+ * Keeps a restarted replica, whose disk may be stale, damaged or empty, from breaking a promise that it has forgotten. It
  * neither acknowledges nor votes until it has {@link RecoveryEvidence}, and then votes as if its log reached that far.
  * The gate opens once it has caught up with a leader.
  */
-final class RecoveryGate {
+public final class RecoveryGate {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryGate.class);
 
     /** After a long catch-up the gate also waits for the entries that came meanwhile, except for this many. */
@@ -21,7 +22,7 @@ final class RecoveryGate {
     /** A gateway that a forced recovery stops is linked for less than this afterwards. */
     private static final long MIN_SERVICE_TIME_NS = 5_000_000_000L;
 
-    private final Replica replica;
+    private final LocalReplica replica;
     private final ClientWitnesses witnesses;
     private final RecoveryEvidence evidence;
     private final SurvivingLogs survivingLogs;
@@ -45,32 +46,32 @@ final class RecoveryGate {
     private long targetTerm;
     private long targetIndex;
 
-    RecoveryGate(Replica replica, ClientWitnesses witnesses, long nowNs) {
+    public RecoveryGate(LocalReplica replica, ClientWitnesses witnesses, long nowNs) {
         this.replica = replica;
         this.witnesses = witnesses;
         evidence = new RecoveryEvidence(replica, witnesses, nowNs);
         survivingLogs = new SurvivingLogs(replica);
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return isClosed;
     }
 
-    boolean isReplacement() {
-        return replica.log.getHardState().isReplacement() && !isForced;
+    public boolean isReplacement() {
+        return replica.getLog().getHardState().isReplacement() && !isForced;
     }
 
-    boolean canAcknowledge() {
+    public boolean canAcknowledge() {
         return hasEvidence;
     }
 
     /** Tells whether this replica may vote in {@code term}, for a log that covers {@link #getRequiredPosition}. */
-    boolean canVote(long term) {
+    public boolean canVote(long term) {
         // It may have voted in any term up to the one that it learned.
         return hasEvidence && term > learnedTerm && (!isForced || survivingLogs.areAllKnown());
     }
 
-    LogPosition getRequiredPosition() {
+    public LogPosition getRequiredPosition() {
         if (!isClosed) {
             return replica.getLastPosition();
         }
@@ -84,15 +85,15 @@ final class RecoveryGate {
     }
 
     /** Takes an operator's statement that the disk of this process was not restored. */
-    void confirmDisk() {
+    public void confirmDisk() {
         isDiskConfirmed = true;
     }
 
-    boolean isDiskConfirmed() {
+    public boolean isDiskConfirmed() {
         return isDiskConfirmed;
     }
 
-    void forceRecovery(int reachedSet, long commandId) {
+    public void forceRecovery(int reachedSet, long commandId) {
         if (isClosed) {
             LOG.warn("Recovery is forced: entries that only absent or replaced disks hold are lost");
             if (isForced) {
@@ -107,63 +108,62 @@ final class RecoveryGate {
         }
     }
 
-    long getForceCommandId() {
+    public long getForceCommandId() {
         return forceCommandId;
     }
 
     /** Tells whether this process has been through a forced recovery, and has served no gateway since. */
-    boolean hasBeenForced() {
+    public boolean hasBeenForced() {
         return hasBeenForced;
     }
 
-    boolean hasUnrecordedLoss() {
+    public boolean hasUnrecordedLoss() {
         return hasUnrecordedLoss;
     }
 
-    /** Tells whether a leader that is elected now may lack committed entries, and every member present can record that. */
-    boolean mustRecordLoss(long nowNs) {
+    /** Tells whether a leader that is elected now may lack committed entries. */
+    public boolean mustRecordLoss(long nowNs) {
         boolean isElectionForced = hasUnrecordedLoss && !isLossInLog(forceCommandId);
-        for (Peer peer : replica.peers) {
-            if (peer.isReachable(nowNs) && !peer.canRecordLoss) {
-                return false;
-            }
-            isElectionForced |= peer.isReachable(nowNs) && peer.hasUnrecordedLoss && !isLossInLog(peer.forceCommandId);
+        for (PeerStatus peer : replica.getPeers()) {
+
+            isElectionForced |=
+                    peer.isReachable(nowNs) && peer.hasUnrecordedLoss() && !isLossInLog(peer.getForceCommandId());
         }
         return isElectionForced;
     }
 
     /** Notes the end of a leader's log, which includes every entry that this replica can have acknowledged before. */
-    void onLeaderLog(long term, long lastIndex) {
+    public void onLeaderLog(long term, long lastIndex) {
         targetIndex = term == targetTerm ? Math.max(targetIndex, lastIndex - MAX_RECOVERED_LAG) : lastIndex;
         targetTerm = term;
         if (lossTerm == 0 && hasUnrecordedLoss) {
             lossTerm = term;
             recordedCommandIds.clear();
             recordedCommandIds.add(forceCommandId);
-            for (Peer peer : replica.peers) {
-                recordedCommandIds.add(peer.forceCommandId);
+            for (PeerStatus peer : replica.getPeers()) {
+                recordedCommandIds.add(peer.getForceCommandId());
             }
         }
     }
 
     /** Opens the gate once the current leader's log is durable and applied up to the noted end. */
-    void onProgress(long confirmedIndex) {
+    public void onProgress(long confirmedIndex) {
         if (isClosed && targetTerm == replica.getTerm() && targetTerm > 0 && confirmedIndex >= targetIndex) {
             isClosed = false;
             isForced = false;
             hasUnrecordedLoss = false;
-            replica.log.setReplacement(false);
+            replica.getLog().setReplacement(false);
             LOG.info(
                     "matcher-{} has recovered up to entry {} in term {}",
-                    replica.config.selfIndex(),
+                    replica.getIndex(),
                     confirmedIndex,
                     targetTerm);
         }
     }
 
     /** Evidence stays valid when its members leave. Later evidence replaces it, since it may require less. */
-    void doWork(long nowNs) {
-        if (isClosed || replica.clientCount == 0) {
+    public void doWork(long nowNs) {
+        if (isClosed || replica.getClientCount() == 0) {
             lastUnservedNs = nowNs;
         } else if (nowNs - lastUnservedNs >= MIN_SERVICE_TIME_NS) {
             hasBeenForced = false;
@@ -171,13 +171,13 @@ final class RecoveryGate {
         if (!isClosed) {
             return;
         }
-        for (Peer peer : replica.peers) {
+        for (PeerStatus peer : replica.getPeers()) {
             // Otherwise each election during a long catch-up would record the loss again.
             hasUnrecordedLoss &= !(targetTerm > 0
                     && targetTerm == replica.getTerm()
-                    && peer.index == replica.getLeaderIndex()
-                    && peer.term == targetTerm
-                    && peer.appliedIndex >= targetIndex);
+                    && peer.getIndex() == replica.getLeaderIndex()
+                    && peer.getTerm() == targetTerm
+                    && peer.getAppliedIndex() >= targetIndex);
         }
         survivingLogs.updatePositions(nowNs);
         LogPosition position = evidence.findPosition(classifyOwnDisk(), nowNs);
@@ -198,8 +198,7 @@ final class RecoveryGate {
     }
 
     /** Returns what keeps this replica from voting for any member present, or null. */
-    @Nullable
-    String findWaitReason() {
+    public @Nullable String findWaitReason() {
         if (isForced) {
             return evidence.describeMissingLogs(survivingLogs);
         }
@@ -212,7 +211,7 @@ final class RecoveryGate {
         return commandId > 0
                 && recordedCommandIds.contains(commandId)
                 && lossTerm > 0
-                && replica.log.getLastTerm() >= lossTerm;
+                && replica.getLog().getLastTerm() >= lossTerm;
     }
 
     private OwnDisk classifyOwnDisk() {
@@ -222,6 +221,6 @@ final class RecoveryGate {
         if (isReplacement()) {
             return OwnDisk.LOST;
         }
-        return isDiskConfirmed ? OwnDisk.CONFIRMED : OwnDisk.POSSIBLY_OLD;
+        return isDiskConfirmed ? OwnDisk.CONFIRMED : OwnDisk.POSSIBLY_STALE;
     }
 }

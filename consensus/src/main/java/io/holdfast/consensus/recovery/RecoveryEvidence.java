@@ -1,11 +1,12 @@
-package io.holdfast.consensus.raft;
+package io.holdfast.consensus.recovery;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.LogPosition;
+import io.holdfast.platform.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a log position that covers every entry which a restarted replica may have forgotten. The longest log present is
- * one if the intact disks present are a quorum even without those that may be old. See journal/decisions/recovery-gate.md.
+ * one if the intact disks present are a quorum even without those that may be stale. See journal/decisions/recovery-gate.md.
  */
 final class RecoveryEvidence {
     /** Exceeds the terms that absent members can have won, with forgotten votes, before any gateway saw a commit. */
@@ -17,7 +18,7 @@ final class RecoveryEvidence {
     /** What is known of this replica's own disk. */
     enum OwnDisk {
         LOST,
-        POSSIBLY_OLD,
+        POSSIBLY_STALE,
         /** An operator has stated that it was not restored. */
         CONFIRMED,
         /** An operator has accepted the loss of all that the disks present lack. */
@@ -29,7 +30,7 @@ final class RecoveryEvidence {
 
     private static final String CONFIRM_ADVICE = "run `holdfast confirm-disks` if no disk was restored from a backup";
 
-    private final Replica replica;
+    private final LocalReplica replica;
     private final Membership membership;
     private final ClientWitnesses witnesses;
     private final LogPosition longestLog = new LogPosition();
@@ -42,10 +43,10 @@ final class RecoveryEvidence {
     private long appliedIndex;
     private long fenceTerm;
 
-    RecoveryEvidence(Replica replica, ClientWitnesses witnesses, long nowNs) {
+    RecoveryEvidence(LocalReplica replica, ClientWitnesses witnesses, long nowNs) {
         this.replica = replica;
         this.witnesses = witnesses;
-        membership = replica.membership;
+        membership = replica.getMembership();
         quorumSinceNs = nowNs;
         blockedSinceNs = nowNs;
     }
@@ -65,7 +66,7 @@ final class RecoveryEvidence {
         boolean isQuorum = membership.isQuorum(intactSet);
         quorumSinceNs = isQuorum ? quorumSinceNs : nowNs;
         blockedSinceNs = checkProgress(hasLeader, nowNs) || !isQuorum ? nowNs : blockedSinceNs;
-        return membership.isQuorumWithout(intactSet, getAssumedOldDiskCount(nowNs)) ? longestLog : null;
+        return membership.isQuorumWithout(intactSet, getAssumedStaleDiskCount(nowNs)) ? longestLog : null;
     }
 
     /** Turns to the gateways after {@link #findPosition} has failed, unless their fence could depose a serving leader. */
@@ -130,7 +131,7 @@ final class RecoveryEvidence {
         }
     }
 
-    private int getAssumedOldDiskCount(long nowNs) {
+    private int getAssumedStaleDiskCount(long nowNs) {
         // A replacement proves nothing about its earlier disk, which may be merely unmounted.
         if (membership.getComplement(intactSet) == 0 || (fenceTerm > 0 && witnesses.haveAllFenced(fenceTerm))) {
             return 0;
@@ -139,21 +140,21 @@ final class RecoveryEvidence {
             return restartedCount;
         }
         // Empty logs are no exception: a disk that is restored to its just-formatted state looks new.
-        return Math.min(unconfirmedCount, membership.getToleratedOldDiskCount());
+        return Math.min(unconfirmedCount, membership.getToleratedStaleDiskCount());
     }
 
     private boolean hasTimedOut(long sinceNs, long nowNs) {
-        return nowNs - sinceNs >= replica.config.timing().getAbsenceTimeoutNs();
+        return nowNs - sinceNs >= replica.getAbsenceTimeoutNs();
     }
 
     /** Tells whether the peers have applied an entry since the last call, or have a leader and nothing to apply. */
     private boolean checkProgress(boolean hasLeader, long nowNs) {
         long previousIndex = appliedIndex;
         long lastIndex = 0;
-        for (Peer peer : replica.peers) {
+        for (PeerStatus peer : replica.getPeers()) {
             if (peer.isReachable(nowNs)) {
-                appliedIndex = Math.max(appliedIndex, peer.appliedIndex);
-                lastIndex = Math.max(lastIndex, peer.last.getIndex());
+                appliedIndex = Math.max(appliedIndex, peer.getAppliedIndex());
+                lastIndex = Math.max(lastIndex, peer.getLastPosition().getIndex());
             }
         }
         return appliedIndex > previousIndex || (hasLeader && appliedIndex >= lastIndex);
@@ -162,39 +163,39 @@ final class RecoveryEvidence {
     /** Tells whether a peer hears a member that this replica does not hear yet. */
     private boolean isLinkPending(long nowNs) {
         int runningSet = 0;
-        for (Peer peer : replica.peers) {
-            runningSet |= peer.isReachable(nowNs) ? peer.heardSet : 0;
+        for (PeerStatus peer : replica.getPeers()) {
+            runningSet |= peer.isReachable(nowNs) ? peer.getReachableSet() : 0;
         }
-        return (runningSet & ~replica.getHeardSet(nowNs)) != 0;
+        return (runningSet & ~replica.getReachableSet(nowNs)) != 0;
     }
 
     private void classifyMembers(OwnDisk ownDisk, long nowNs) {
-        longestLog.set(replica.log.getLastTerm(), replica.log.getLastIndex());
-        for (Peer peer : replica.peers) {
+        longestLog.set(replica.getLog().getLastTerm(), replica.getLog().getLastIndex());
+        for (PeerStatus peer : replica.getPeers()) {
             // No candidate can be required to match a member that cannot win an election itself.
-            if (peer.isReachable(nowNs) && !peer.isDiskStalled && membership.isQuorum(peer.heardSet)) {
-                longestLog.raiseTo(peer.last);
+            if (peer.isReachable(nowNs) && !peer.isDiskStalled() && membership.isQuorum(peer.getReachableSet())) {
+                longestLog.raiseTo(peer.getLastPosition());
             }
         }
         absentSet = 0;
-        intactSet = ownDisk == OwnDisk.LOST ? 0 : replica.selfSet;
+        intactSet = ownDisk == OwnDisk.LOST ? 0 : Membership.toSet(replica.getIndex());
         restartedCount = ownDisk == OwnDisk.LOST ? 0 : 1;
-        unconfirmedCount = ownDisk == OwnDisk.POSSIBLY_OLD ? 1 : 0;
-        for (Peer peer : replica.peers) {
-            if (!peer.isReachable(nowNs) || !(peer.isReplacement || longestLog.covers(peer.durable))) {
-                absentSet |= Membership.toSet(peer.index);
-            } else if (!peer.isReplacement) {
-                intactSet |= Membership.toSet(peer.index);
-                restartedCount += peer.isRecovering ? 1 : 0;
-                unconfirmedCount += peer.isRecovering && !peer.isDiskConfirmed ? 1 : 0;
+        unconfirmedCount = ownDisk == OwnDisk.POSSIBLY_STALE ? 1 : 0;
+        for (PeerStatus peer : replica.getPeers()) {
+            if (!peer.isReachable(nowNs) || !(peer.isReplacement() || longestLog.covers(peer.getDurablePosition()))) {
+                absentSet |= Membership.toSet(peer.getIndex());
+            } else if (!peer.isReplacement()) {
+                intactSet |= Membership.toSet(peer.getIndex());
+                restartedCount += peer.isRecovering() ? 1 : 0;
+                unconfirmedCount += peer.isRecovering() && !peer.isDiskConfirmed() ? 1 : 0;
             }
         }
     }
 
     private boolean hasLeader(long nowNs) {
         boolean hasLeader = false;
-        for (Peer peer : replica.peers) {
-            hasLeader |= peer.isReachable(nowNs) && membership.isMember(peer.leaderIndex);
+        for (PeerStatus peer : replica.getPeers()) {
+            hasLeader |= peer.isReachable(nowNs) && membership.isMember(peer.getLeaderIndex());
         }
         return hasLeader;
     }

@@ -1,6 +1,7 @@
-package io.holdfast.consensus.raft;
+package io.holdfast.consensus.recovery;
 
-import io.holdfast.consensus.Membership;
+import io.holdfast.consensus.LogPosition;
+import io.holdfast.platform.Membership;
 import java.util.Arrays;
 
 /**
@@ -8,20 +9,20 @@ import java.util.Arrays;
  * are silent or stalled: only a further command of the operator gives one up.
  */
 final class SurvivingLogs {
-    private final Replica replica;
+    private final LocalReplica replica;
     private final LogPosition[] positions;
 
     /** The members that the operator's command has reached, and that have not reported their log since. */
     private int awaitedSet;
 
-    SurvivingLogs(Replica replica) {
+    SurvivingLogs(LocalReplica replica) {
         this.replica = replica;
-        positions = new LogPosition[replica.membership.memberCount()];
+        positions = new LogPosition[replica.getMembership().memberCount()];
         Arrays.setAll(positions, _ -> new LogPosition());
     }
 
     void awaitMembers(int memberSet) {
-        awaitedSet = memberSet & replica.membership.getComplement(replica.selfSet);
+        awaitedSet = memberSet & replica.getMembership().getComplement(Membership.toSet(replica.getIndex()));
     }
 
     void clearPositions() {
@@ -29,14 +30,14 @@ final class SurvivingLogs {
     }
 
     void updatePositions(long nowNs) {
-        for (Peer peer : replica.peers) {
+        for (PeerStatus peer : replica.getPeers()) {
             if (peer.isReachable(nowNs)) {
-                awaitedSet &= ~Membership.toSet(peer.index);
-                if (peer.hasUnrecordedLoss) {
+                awaitedSet &= ~Membership.toSet(peer.getIndex());
+                if (peer.hasUnrecordedLoss()) {
                     // The operator has accepted that member's log as it is now, which may be truncated or empty.
-                    positions[peer.index].set(0, 0);
+                    positions[peer.getIndex()].set(0, 0);
                 }
-                positions[peer.index].raiseTo(peer.durable);
+                positions[peer.getIndex()].raiseTo(peer.getDurablePosition());
             }
         }
     }
@@ -54,8 +55,8 @@ final class SurvivingLogs {
     /** Returns the members whose log is unknown, or longer than {@code availableLog}. */
     int findMissingSet(LogPosition availableLog) {
         int missingSet = awaitedSet;
-        for (Peer peer : replica.peers) {
-            missingSet |= availableLog.covers(positions[peer.index]) ? 0 : Membership.toSet(peer.index);
+        for (PeerStatus peer : replica.getPeers()) {
+            missingSet |= availableLog.covers(positions[peer.getIndex()]) ? 0 : Membership.toSet(peer.getIndex());
         }
         return missingSet;
     }
