@@ -23,5 +23,12 @@ an entry lowers the start, before that entry's reports.
 cached orders current again, so the notice for a reused ClOrdID described the old order. The gateway now adds every fall of the start to
 the start and to all later finish times (`describesNoOrderOfThePreviousDayAfterAClockStepAcrossTheClose`).
 
-**Not covered.** Times still date orders. [A step before a close](bug-finished-order-outlasts-close.md) was fixed later. By reading,
-a previous day's report that arrives only after the step counts for the current day.
+**Not covered.** Times still date orders. [A step before a close](bug-finished-order-outlasts-close.md) was fixed later. A previous day's
+report that arrives only after the step counts for the current day.
+
+**That case reproduces** in the simulator, and is a known issue: `describesNoOrderOfThePreviousDayWhoseReportArrivesAfterAClockStep` is expected to fail.
+The notice shows the finished order's last report, and the outcome is "Unknown order". If a refused replace had taken the ClOrdID, the cancel ended a live order after
+that notice. That part is fixed, because a reload now prefers an open order to a finished one (`describesTheOrderThatHasTakenTheClOrdIdOfAMisdatedOne`).
+
+**Left to try.** Date a report by its ExecID, which never steps back: the matchers would store the last ExecID at each close and send it in their status. That could replace
+the gateway's shifted time scale once cluster version 4 is no longer served.

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -106,6 +107,28 @@ class DayStartScenarioTest {
     }
 
     @Test
+    void describesNoOrderOfThePreviousDayWhoseReportArrivesAfterAClockStep() {
+        receiveReportAfterCloseAndClockStep();
+
+        KnownIssue.expectFailure("37=1", () -> assertNoticeInOutage("37=NONE", "39=6"));
+    }
+
+    @Test
+    void describesTheOrderThatHasTakenTheClOrdIdOfAMisdatedOne() {
+        receiveReportAfterCloseAndClockStep();
+        broker.sendMessage("D", "11=Y" + BUY + "|38=77|40=2|44=5");
+        simulator.runFor(SECOND_NS);
+        cluster.matchers.forEach(matcher -> matcher.node.pause());
+        simulator.runFor(SECOND_NS);
+        broker.sendMessage("G", "11=X|41=Y" + BUY + "|38=50|40=2|44=5");
+        cluster.waitUntil("the reject", () -> !broker.listMessages("380=4").isEmpty());
+        cluster.matchers.forEach(matcher -> matcher.node.resume());
+        simulator.runFor(5 * SECOND_NS);
+
+        assertNoticeInOutage("151=77");
+    }
+
+    @Test
     void describesNoOrderOfThePreviousDayAfterAClockStepBeforeTheClose() {
         simulator.runFor(-CLOCK_STEP_NS);
         cancelFirmOrders();
@@ -147,6 +170,19 @@ class DayStartScenarioTest {
         simulator.runFor(SECOND_NS);
 
         assertNoticeInOutage("37=1", "39=4");
+    }
+
+    private void receiveReportAfterCloseAndClockStep() {
+        cluster.matchers.forEach(
+                matcher -> simulator.getNetwork().blockDirection(matcher.node, cluster.gateways.getFirst().node));
+        broker.sendMessage("F", "11=FIRST|41=X" + BUY);
+        simulator.runFor(2 * SECOND_NS);
+        SimulatedOperator.closeDay(simulator, cluster.findLeader().orElseThrow());
+        simulator.runFor(SECOND_NS);
+        restartMatchersWithoutSecondGateway(CLOCK_STEP_NS);
+        simulator.getNetwork().healAll();
+        cluster.waitUntil("the report", () -> !broker.listMessages("150=4").isEmpty());
+        simulator.runFor(10 * SECOND_NS);
     }
 
     /** The leader grants no window until the cancel-on-disconnect of that gateway's session has fired. */

@@ -128,6 +128,16 @@ class PlantedBugTest {
     }
 
     @Test
+    void findsRefusedReplaceThatLeavesItsClOrdIdFree() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation freeClOrdId = new MutatingClassLoader.Mutation(
+                MATCHING_PACKAGE + ".clordid.ClOrdIdRecorder",
+                "MatchingRules.doesRefusalUseUpClOrdId",
+                code -> code.pop().iconst_0());
+        assertThat(runMutated(LateCopySeedSearch.class, freeClOrdId).apply("^WRONG_DUPLICATE_HANDLING"))
+                .isNotEmpty();
+    }
+
+    @Test
     void findsLateCopyThatIsNeverRejected() throws ReflectiveOperationException {
         MutatingClassLoader.Mutation noReject = new MutatingClassLoader.Mutation(
                 MATCHING_PACKAGE + ".OrderCommands",

@@ -216,6 +216,23 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
         assertHeldCancelReaches("37=NONE");
     }
 
+    /** The reuse is an accepted order, or one whose price is off the tick. */
+    @ParameterizedTest
+    @CsvSource({"4, 150=0", "4.001, 150=8"})
+    void cancelsTheOrderOfItsNoticeAfterAReuseHasOvertakenTheRefusal(String price, String expectedFields) {
+        cutOffPrimary();
+        refuseReplace("K", "OTHER");
+        assertNotices("37=3", "K");
+        moveFromIsolatedPrimary();
+        fillGap(FIRST_USE_SEQ_NUM);
+        assertResponse("D", "11=K" + BUY + "|38=1|40=2|44=" + price, expectedFields);
+
+        endOutage();
+        simulator.runFor(5 * SECOND_NS);
+
+        assertLastMessage("11=CANCEL-K", "150=4|37=3");
+    }
+
     private static String formatReuse(String msgType) {
         return (msgType.equals("G") ? "11=K|41=X" : "11=K") + TERMS;
     }

@@ -59,6 +59,7 @@ final class OrderCommands {
         orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
         if (reason != Reason.NONE || instrument == null) {
             orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
+            recorder.recordRejectedOrder(request, order);
             if (state.rules.isVersion4Active()) {
                 state.sessionOrders.addFinishedOrder(request.sessionId, order);
             }

@@ -137,8 +137,10 @@ public final class OrderTracker {
         if (!leadsToOrder(cache, key, report.orderId())) {
             return false;
         }
-        // The late record of a refusal can give an order to a ClOrdID that had none.
-        if (!findCurrentOrder(cache, aliasKey) || (report.orderId() != 0 && !isAcceptedOrPending())) {
+        boolean isOpen = state.leavesQuantity > 0;
+        // The late record of a refusal can give an order to a ClOrdID that had none. A finished one may be misdated.
+        if (!findCurrentOrder(cache, aliasKey)
+                || (isOpen ? state.leavesQuantity == 0 : report.orderId() != 0 && !isAcceptedOrPending())) {
             cache.addAlias(
                     aliasKey, report.reason() == Reason.EXPIRED ? AliasType.REUSABLE : AliasType.COMMITTED, key, nowNs);
         }

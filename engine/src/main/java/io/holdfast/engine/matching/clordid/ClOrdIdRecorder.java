@@ -74,6 +74,13 @@ public final class ClOrdIdRecorder {
         return clOrdId;
     }
 
+    /** A rejected order has no OrderID that would show an overtaken request which of the two was sent first. */
+    public void recordRejectedOrder(Request request, int order) {
+        if (rules.doesRefusalUseUpClOrdId()) {
+            positions.addClOrdId(request, orders.getClOrdId(order), order);
+        }
+    }
+
     /** Takes note of a request that was refused without a stored report. */
     public void recordRefusal(Request request) {
         if (request.isTruncated || clOrdIds.isFull()) {
