@@ -21,6 +21,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been {{ $labels.state }} for two minutes."}
+      - alert: HoldfastFeedStale
+        expr: holdfast_feed_current == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The market data of {{ $labels.instance }} is stale."}
       - alert: HoldfastFrequentElections
         expr: max(increase(holdfast_elections_total[10m])) > 200
         labels: {severity: warning}

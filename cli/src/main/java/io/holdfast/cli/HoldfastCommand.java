@@ -16,6 +16,8 @@ import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
 import io.holdfast.cli.backup.BackupCommands;
+import io.holdfast.cli.feed.SubscribersCommand;
+import io.holdfast.cli.feed.WatchCommand;
 import io.holdfast.config.ConfigException;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Output;
@@ -58,7 +60,9 @@ public final class HoldfastCommand {
             NodeCommands.Format.class,
             NodeCommands.Gateway.class,
             NodeCommands.Matcher.class,
+            NodeCommands.Learner.class,
             StatusCommand.class,
+            WatchCommand.class,
             LoadCommand.class,
             CheckCommand.class,
             BenchCommand.class,
@@ -77,6 +81,7 @@ public final class HoldfastCommand {
             VenueCommands.CancelFirm.class,
             VenueCommands.CloseDay.class,
             CredentialsCommand.class,
+            SubscribersCommand.class,
             NodeAdminCommands.TransferLeader.class,
             CanStopCommand.class,
             HistoryCommand.class,

@@ -228,9 +228,12 @@ public record ClusterConfig(
     }
 
     public String getBindHost(NodeId node) {
-        return node.kind() == NodeId.Kind.MATCHER
-                ? matchers.get(node.index()).bindHost()
-                : gateways.get(node.index()).bindHost();
+        return switch (node.kind()) {
+            case MATCHER -> matchers.get(node.index()).bindHost();
+            case GATEWAY -> gateways.get(node.index()).bindHost();
+            case LEARNER -> getLearner(node.index()).bindHost();
+            case OPERATOR -> throw new IllegalArgumentException("node is " + node + ", which has no address");
+        };
     }
 
     public int getMetricsPort(NodeId node) {

@@ -12,8 +12,10 @@ import io.holdfast.engine.EngineWarmUp;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.marketdata.MarketDataService;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
+import io.holdfast.matcher.learner.LearnerNode;
 import io.holdfast.node.fault.FaultFileOption;
 import io.holdfast.node.warmup.ClusterRestart;
 import io.holdfast.node.warmup.WarmUpThread;
@@ -100,6 +102,42 @@ public final class NodeCommands {
                 WarmUpThread.startForGateway(config, node, environment, restart);
                 return new NodeRunner.Node(
                         faults.decorateAgent(node), metrics.registry, node::requestShutdown, restart::isInProgress);
+            });
+        }
+    }
+
+    /** {@code holdfast learner}. */
+    @Command(name = "learner", description = "Run one learner, which publishes market data, in the foreground.")
+    public static final class Learner implements Callable<Integer> {
+        @Mixin
+        private final NodeOptions options = new NodeOptions();
+
+        @Option(names = "--id", required = true, paramLabel = "N", description = "The learner's ID, from 0.")
+        private int learnerId;
+
+        @Mixin
+        private final FaultFileOption faults = new FaultFileOption();
+
+        @Override
+        public Integer call() {
+            ClusterFile file = options.configOption.readFile();
+            ClusterConfig config = faults.decorateConfig(file.config().withKeySource(createKeySource(file)));
+            file.requireLearners();
+            NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.LEARNER, "learner-" + learnerId);
+            SubscriberReloader subscribers = SubscriberReloader.startReloading(file.getSubscribersPath());
+            ClassPreloader.loadModules(List.of(
+                    Environment.class,
+                    Messages.class,
+                    RaftLog.class,
+                    Engine.class,
+                    FixMessage.class,
+                    MarketDataService.class));
+            return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
+                LearnerNode node = LearnerNode.createForProduction(
+                        config, learnerId, faults.decorateEnvironment(environment), subscribers);
+                WarmUpThread.startForLearner(config);
+                return new NodeRunner.Node(
+                        faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, () -> false);
             });
         }
     }

@@ -5,6 +5,7 @@ import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.CredentialsFile;
+import io.holdfast.config.file.FeedsFile;
 import io.holdfast.config.file.KeyFiles;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
@@ -69,6 +70,7 @@ public final class LearnerCommands {
                     keys.addCredential(name, CredentialsFile.formatRole(Credential.Role.NODE));
                 }
             });
+            FeedsFile.updateFeeds(ClusterFile.readFile(file.path()));
             output.printResult(
                     "Added " + name + ". Copy " + file.path() + (needsKey ? " and " + keys.credentialsPath() : "")
                             + " to every host, then start it on " + host
@@ -122,6 +124,7 @@ public final class LearnerCommands {
                             .toList());
                 }
             });
+            FeedsFile.updateFeeds(ClusterFile.readFile(file.path()));
             output.printResult(
                     "Removed " + learner + ". Stop it, and copy " + file.path()
                             + (credentials.isEmpty() ? "" : " and " + keys.credentialsPath()) + " to every host.",

@@ -4,6 +4,7 @@ import io.holdfast.config.FeedEntry;
 import io.holdfast.config.FeedSubscribers;
 import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.Secret;
+import io.holdfast.platform.FileStatus;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -43,6 +44,22 @@ public final class FeedsFile {
                                 username,
                                 password.text()))
                         .toList());
+    }
+
+    /** Makes the feeds.csv of {@code cluster} list its learners, and keeps the login. The first learner brings the first login. */
+    public static void updateFeeds(ClusterFile cluster) {
+        Path file = cluster.path().resolveSibling(FILE_NAME);
+        List<LearnerConfig> learners = cluster.config().learners();
+        if (learners.isEmpty()) {
+            return;
+        }
+        if (FileStatus.isPresent(file)) {
+            readFeeds(file).stream()
+                    .findFirst()
+                    .ifPresent(feed -> writeFeeds(file, learners, feed.username(), feed.password()));
+        } else if (!FileStatus.isPresent(cluster.getSubscribersPath())) {
+            SubscribersFile.addSubscriber(cluster.getSubscribersPath(), SubscribersFile.FIRST_USERNAME, learners, file);
+        }
     }
 
     private static Secret parsePassword(Fields row) {

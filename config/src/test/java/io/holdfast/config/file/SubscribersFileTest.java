@@ -61,6 +61,16 @@ class SubscribersFileTest {
         assertThat(SubscribersFile.readSubscribers(subscribersFile)).isEqualTo(FeedSubscribers.NONE);
     }
 
+    @Test
+    void updateListsTheCurrentLearnersWithTheSameLogin() {
+        FeedEntry remainingFeed = FeedsFile.readFeeds(feedsFile).getLast();
+        Path configFile = directory.resolve(ClusterFile.FILE_NAME);
+        ClusterFile.readFile(configFile).removeLearner(0, () -> {});
+        FeedsFile.updateFeeds(ClusterFile.readFile(configFile));
+
+        assertThat(FeedsFile.readFeeds(feedsFile)).containsExactly(remainingFeed);
+    }
+
     @ParameterizedTest
     @CsvSource({"feed01, another letter case", "TOOLONG, 1 to 6 letters and digits"})
     void invalidUsernameIsReportedWithItsLine(String username, String expectedCause) throws IOException {

@@ -18,6 +18,10 @@ public final class EntryCodec {
     private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
     private final UnsafeBuffer result = new UnsafeBuffer();
 
+    public static boolean isCompressed(DirectBuffer buffer, int offset, int length) {
+        return length > Integer.BYTES && buffer.getInt(offset) == MARKER;
+    }
+
     /** Returns the compressed entry, or the entry itself if that is no longer. */
     public DirectBuffer compressEntry(DirectBuffer buffer, int offset, int length) {
         int maxFrameLength = (int) Zstd.compressBound(length);
@@ -33,7 +37,7 @@ public final class EntryCodec {
 
     /** Returns the commands of an entry of either form. */
     public DirectBuffer expandEntry(DirectBuffer buffer, int offset, int length) {
-        if (length <= Integer.BYTES || buffer.getInt(offset) != MARKER) {
+        if (!isCompressed(buffer, offset, length)) {
             return wrapResult(buffer, offset, length);
         }
         int frameLength = length - Integer.BYTES;

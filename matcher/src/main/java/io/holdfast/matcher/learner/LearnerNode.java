@@ -4,6 +4,7 @@ import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.FeedSubscribers;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
@@ -34,22 +35,25 @@ import io.holdfast.platform.link.ClusterBinding;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
+import io.holdfast.protocol.BookListener;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
-/** One learner: its links, its copy of the log and the engine, on one event loop. See journal/decisions/learners.md. */
+/** One learner: its links, its copy of the log and the engine, on one event loop, and its market data. See journal/decisions/learners.md. */
 public final class LearnerNode implements Agent {
     /** A learner whose state is older is shown as recovering. */
     private static final long MAX_STALENESS_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Metrics metrics = new Metrics();
     private final MetricSamplers samplers = new MetricSamplers(metrics);
+    private final LearnerFeeds feeds;
     private final Engine engine;
     private final Replica replica;
     private final LearnerChecksumGuard checksumGuard;
@@ -63,6 +67,7 @@ public final class LearnerNode implements Agent {
             int id,
             Environment environment,
             MatcherOptions options,
+            Supplier<FeedSubscribers> subscribers,
             UnaryOperator<StateMachine> replicaDecorator) {
         NodeId nodeId = NodeId.ofLearner(id);
         int matcherCount = config.matchers().size();
@@ -72,6 +77,8 @@ public final class LearnerNode implements Agent {
         ClusterCredentials credentials = config.createCredentials(nodeId);
         transport = new LinkTransport(environment, nodeId, credentials, options.linkOptions(), binding);
 
+        feeds = new LearnerFeeds(
+                config, id, environment, subscribers, options.threading().ringBytes(), metrics);
         engine = new Engine(
                 environment,
                 options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
@@ -89,7 +96,7 @@ public final class LearnerNode implements Agent {
                         sizes.snapshotThresholdBytes(),
                         sizes.snapshotBytesPerSecond()),
                 environment,
-                replicaDecorator.apply(replica));
+                new ExpandingStateMachine(replicaDecorator.apply(replica)));
         recordExchange = new RecordExchange(
                 environment,
                 engine,
@@ -121,12 +128,14 @@ public final class LearnerNode implements Agent {
     }
 
     /** The caller runs the engine's warm-up. */
-    public static LearnerNode createForProduction(ClusterConfig config, int id, Environment environment) {
+    public static LearnerNode createForProduction(
+            ClusterConfig config, int id, Environment environment, Supplier<FeedSubscribers> subscribers) {
         return new LearnerNode(
                 config,
                 id,
                 environment,
                 MatcherOptions.createForLearner(config.matcherSettings()),
+                subscribers,
                 UnaryOperator.identity());
     }
 
@@ -147,6 +156,7 @@ public final class LearnerNode implements Agent {
     @Override
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs) + log.doWork(nowNs) + engine.doWork(nowNs);
+        feeds.publishChanges(engine.getSessions(), getCurrentAsOfNs());
         recordExchange.doWork(nowNs);
         metrics.setNodeState(getCurrentAsOfNs() > nowNs - MAX_STALENESS_NS ? NodeState.LEARNER : NodeState.RECOVERING);
         samplers.pollTimer(nowNs);
@@ -190,6 +200,11 @@ public final class LearnerNode implements Agent {
     }
 
     private final class EngineEvents implements EngineListener {
+        @Override
+        public BookListener getBookListener() {
+            return feeds.getBookListener();
+        }
+
         @Override
         public void onChecksumMismatch(long logIndex, long expected, long actual) {
             checksumGuard.onChecksumMismatch(logIndex, expected, actual);

@@ -67,6 +67,7 @@ public final class LocalCluster implements AutoCloseable {
     public static int stopAll(Path directory) {
         Path realDirectory = resolveRealPath(directory);
         return stopProcesses(listProcesses(realDirectory, "gateway-"))
+                + stopProcesses(listProcesses(realDirectory, "learner-"))
                 + stopProcesses(listProcesses(realDirectory, "matcher-"));
     }
 

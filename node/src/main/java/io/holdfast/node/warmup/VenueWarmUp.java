@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.FeedEntry;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
+import io.holdfast.loadgen.feed.SubscriberFleet;
+import io.holdfast.loadgen.options.FeedOptions;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.VenueDescription;
@@ -15,6 +18,7 @@ import io.holdfast.platform.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ final class VenueWarmUp {
     private static final int RATE = 40_000;
     private static final int RESTING_ORDER_COUNT = 2_000;
     private static final double DISCONNECTS_PER_SECOND = 8;
+    private static final int LEARNER_LEADER_CHANGE_COUNT = 6;
 
     /** The load under all leaders together, and again at the start of the outage. */
     private static final Duration LOAD_DURATION = Duration.ofMillis(300);
@@ -40,9 +45,15 @@ final class VenueWarmUp {
     private final WarmUpCluster cluster;
     private final BrokerFleet brokers;
     private @Nullable GatewayNode gateway;
+    private @Nullable SubscriberFleet subscribers;
 
     /** What a warm-up has exercised. */
-    record Result(long failoverCount, long requestCount, long pendingNoticeCount, long resentMessageCount) {}
+    record Result(
+            long failoverCount,
+            long requestCount,
+            long pendingNoticeCount,
+            long resentMessageCount,
+            long feedMessageCount) {}
 
     private VenueWarmUp(BooleanSupplier isCancelled) {
         cluster = new WarmUpCluster(isCancelled);
@@ -56,6 +67,25 @@ final class VenueWarmUp {
      */
     static Result runWarmUp(int leaderChangeCount, BooleanSupplier isCancelled) {
         return new VenueWarmUp(isCancelled).run(leaderChangeCount);
+    }
+
+    /** Like {@link #runWarmUp}, with a learner and subscribers of both feeds. */
+    static Result runWithMarketData() {
+        VenueWarmUp warmUp = new VenueWarmUp(() -> false);
+        warmUp.startSubscribers(warmUp.cluster.startLearner());
+        return warmUp.run(LEARNER_LEADER_CHANGE_COUNT);
+    }
+
+    private void startSubscribers(FeedEntry feed) {
+        FeedOptions options = new FeedOptions(
+                List.of(feed), /* binaryCount= */ 2, /* fixCount= */ 2, /* fixDepth= */ 10, /* fixSymbolCount= */ 8);
+        SubscriberFleet fleet =
+                new SubscriberFleet(options, createLoad(cluster.config).venue(), null, brokers::getPhase);
+        IntStream.range(0, fleet.getGroupCount())
+                .forEach(index -> cluster.simulator
+                        .addNode("subscribers-" + index, environment -> fleet.createGroup(index, environment))
+                        .start());
+        subscribers = fleet;
     }
 
     private Result run(int leaderChangeCount) {
@@ -89,7 +119,8 @@ final class VenueWarmUp {
                 metrics.failovers.getValue(),
                 metrics.requests.getValue(),
                 metrics.pendingNotices.getValue(),
-                metrics.resentMessages.getValue());
+                metrics.resentMessages.getValue(),
+                subscribers == null ? 0 : subscribers.getMessageCount());
     }
 
     private void runUntilPhase(Phase phase) {

@@ -1,9 +1,12 @@
 package io.holdfast.node.warmup;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.FeedEntry;
+import io.holdfast.config.FeedSubscribers;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.PasswordHash;
@@ -13,6 +16,7 @@ import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
 import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.matcher.learner.LearnerNode;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FormatIds;
@@ -27,6 +31,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Three simulated matchers, to which a warm-up adds its clients. */
@@ -36,6 +41,7 @@ final class WarmUpCluster {
     static final int MAX_BATCH_LENGTH = 16 * 1024;
 
     private static final int MATCHER_COUNT = 3;
+    private static final String FEED_USERNAME = "WARMUP";
     private static final int SESSION_COUNT = 48;
     private static final int SYMBOL_COUNT = 16;
     private static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
@@ -67,6 +73,28 @@ final class WarmUpCluster {
         DataDirectories.formatDirectory(config, nodeId, node.getDisk(), FormatIds.generateId(simulator.getRandom()));
         node.start();
         return node;
+    }
+
+    /** Returns the learner's row of feeds.csv. */
+    FeedEntry startLearner() {
+        LearnerConfig learner = config.learners().getFirst();
+        FeedSubscribers subscribers = FeedSubscribers.NONE.withSubscriber(FEED_USERNAME, SECRET, simulator.getRandom());
+        startNode(
+                learner.getNodeId(),
+                environment -> new LearnerNode(
+                        config,
+                        learner.id(),
+                        environment,
+                        MatcherOptions.createForWarmUp(),
+                        () -> subscribers,
+                        UnaryOperator.identity()));
+        return new FeedEntry(
+                learner.getNodeId().toString(),
+                learner.host(),
+                learner.fixPort(),
+                learner.binaryPort(),
+                FEED_USERNAME,
+                SECRET);
     }
 
     void changeLeader(boolean isHandover) {
@@ -133,7 +161,7 @@ final class WarmUpCluster {
         List<InstrumentDefinition> instruments = IntStream.range(0, SYMBOL_COUNT)
                 .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, TICK_SIZE, 1))
                 .toList();
-        return new ClusterConfig(
+        ClusterConfig venue = new ClusterConfig(
                 "warm-up",
                 SECRET,
                 IntStream.rangeClosed(1, MATCHER_COUNT)
@@ -147,5 +175,9 @@ final class WarmUpCluster {
                                 new SessionDefinition("SESSION" + index, "VENUE", "FIRM" + index, passwordHash))
                         .toList(),
                 instruments);
+        return venue.withNodes(
+                venue.matchers(),
+                venue.gateways(),
+                List.of(new LearnerConfig(0, host, host, MATCHER_COUNT + 3, MATCHER_COUNT + 4, MATCHER_COUNT + 5, 0)));
     }
 }

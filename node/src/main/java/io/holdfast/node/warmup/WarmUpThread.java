@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,11 @@ public final class WarmUpThread {
     /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
     public static void startForMatcher(ClusterConfig config, ClusterRestart restart) {
         if (detectProfile(config).hasCorePerNode()) {
-            startThread(restart::waitUntilEnded, MATCHER_LEADER_CHANGE_COUNT, () -> false, () -> {});
+            startThread(
+                    restart::waitUntilEnded,
+                    isCancelled -> VenueWarmUp.runWarmUp(MATCHER_LEADER_CHANGE_COUNT, isCancelled),
+                    () -> false,
+                    () -> {});
         }
     }
 
@@ -42,7 +47,7 @@ public final class WarmUpThread {
             gateway.onWarmUpStarted();
             startThread(
                     () -> Polling.sleepFor(GATEWAY_START_DELAY),
-                    GATEWAY_LEADER_CHANGE_COUNT,
+                    isCancelled -> VenueWarmUp.runWarmUp(GATEWAY_LEADER_CHANGE_COUNT, isCancelled),
                     () -> gateway.getMetrics().logonAttempts.getValue() > 0,
                     () -> {
                         loop.execute(
@@ -52,18 +57,27 @@ public final class WarmUpThread {
         }
     }
 
+    public static void startForLearner(ClusterConfig config) {
+        if (detectProfile(config).hasCorePerNode()) {
+            startThread(() -> {}, _ -> VenueWarmUp.runWithMarketData(), () -> false, () -> {});
+        }
+    }
+
     private static MachineProfile detectProfile(ClusterConfig config) {
         return MachineProfile.detectProfile(config.matchers(), config.gateways());
     }
 
     private static void startThread(
-            Runnable waitForStart, int leaderChangeCount, BooleanSupplier isCancelled, Runnable onEnded) {
+            Runnable waitForStart,
+            Function<BooleanSupplier, VenueWarmUp.Result> warmUp,
+            BooleanSupplier isCancelled,
+            Runnable onEnded) {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             waitForStart.run();
             long startNs = System.nanoTime();
             try {
                 SocketWarmUp.runWarmUp(isCancelled);
-                VenueWarmUp.Result result = VenueWarmUp.runWarmUp(leaderChangeCount, isCancelled);
+                VenueWarmUp.Result result = warmUp.apply(isCancelled);
                 // Otherwise the first load would collect the simulated cluster.
                 System.gc();
                 LOG.info(

@@ -27,6 +27,11 @@ final class VenueWarmUpTest {
     }
 
     @Test
+    void publishesMarketData() {
+        assertThat(VenueWarmUp.runWithMarketData().feedMessageCount()).isGreaterThan(15_000);
+    }
+
+    @Test
     void echoesMessagesOverRealSockets() {
         assertThat(SocketWarmUp.runWarmUp(() -> false)).isGreaterThanOrEqualTo(SocketWarmUp.READ_COUNT);
     }

@@ -14,7 +14,8 @@ class ChaosTest {
     @ValueSource(
             strings = {
                 "--duration 25 --episodes leader,followers,transfer,election,gateway,gateway-in-election,majority,all-nodes,snapshot,partition",
-                "--duration 18 --episodes corruption,hung-disk,io-error,corrupt-frames,clock"
+                "--duration 18 --episodes corruption,hung-disk,io-error,corrupt-frames,clock",
+                "--duration 10 --episodes learner --learners 2"
             })
     void keepsEveryPromiseUnderSeededFaults(String options, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         CommandRun run = SmallVenue.runCommand("chaos --seed 2 " + options, directory);

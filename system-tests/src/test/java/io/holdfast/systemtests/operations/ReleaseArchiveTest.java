@@ -48,6 +48,8 @@ class ReleaseArchiveTest {
     @Test
     void tradesOnNodesStartedWithTheCommandsOfTheSystemdUnits() throws IOException, InterruptedException {
         installArchiveOverEarlierRelease();
+        assertThat(rootDirectory.resolve("opt/holdfast/examples").toFile().list())
+                .contains("FeedSubscriber.java", "market-data-schema.xml");
         runCommand(COMMAND + " init --dir /etc/holdfast --matchers 1 --gateways 1 --base-port " + ports.getBasePort());
         startUnit("matcher");
         startUnit("gateway");

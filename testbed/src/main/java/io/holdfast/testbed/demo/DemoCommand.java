@@ -4,6 +4,8 @@ import io.holdfast.control.CommandException;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
+import io.holdfast.loadgen.feed.FeedStatistics;
+import io.holdfast.loadgen.options.FeedOptions;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
@@ -52,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static void runDemo(TemporaryCluster cluster, DemoSize size) throws InterruptedException {
         Path directory = cluster.getDirectory();
         System.out.println("Starting a cluster in " + directory + ": matchers " + size.matcherCount() + ", gateways "
-                + size.gatewayCount() + ".");
+                + size.gatewayCount() + ", and a learner for market data.");
         cluster.startAll();
         System.out.println("Trading on " + size.sessionCount() + " FIX sessions at " + size.requestsPerSecond()
                 + " requests/s.\n");
@@ -62,6 +64,8 @@ public final class DemoCommand implements Callable<Integer> {
                         .setRate(size.requestsPerSecond())
                         .setWarmUp(WARM_UP_TIME)
                         .setDuration(TIMED_DURATION)
+                        .setFeeds(FeedOptions.forEachLearner(
+                                cluster.getNodes().getClusterFile().readFeeds()))
                         .build());
 
         System.out.println("\nLongest wait from an order to its answer, at the broker's socket");
@@ -93,7 +97,16 @@ public final class DemoCommand implements Callable<Integer> {
             cluster.killNode(leader);
             System.out.println(">>> The new leader is " + cluster.getClient().findLeader() + ".");
             printProgressUntil(run, Phase.DONE, Integer.MAX_VALUE);
-            return run.finish();
+            LoadResult result = run.finish();
+            FeedStatistics feed = run.getSubscribers().getStatistics();
+            System.out.printf(
+                    Locale.ROOT,
+                    "%nMarket data: %,d order-by-order messages, %,d FIX entries, %d disconnects, longest silence %.1f ms%n",
+                    feed.messageCount(),
+                    feed.fixEntryCount(),
+                    feed.disconnectCount(),
+                    run.getSubscribers().pollMaxSilenceNs() / 1e6);
+            return result;
         }
     }
 
@@ -103,14 +116,15 @@ public final class DemoCommand implements Callable<Integer> {
             Progress progress = run.getProgress();
             System.out.printf(
                     Locale.ROOT,
-                    "%-8s %,5d logged on %,10d sent   p50 %6.2f ms   p99 %7.2f ms   max %7.2f ms   %d logouts%n",
+                    "%-8s %,5d logged on %,10d sent   p50 %6.2f ms   p99 %7.2f ms   max %7.2f ms   %d logouts %,9d on the feed%n",
                     progress.phase().name().toLowerCase(Locale.ROOT),
                     progress.loggedOnCount(),
                     progress.sentCount(),
                     progress.latencyP50Us() / 1e3,
                     progress.latencyP99Us() / 1e3,
                     progress.latencyMaxUs() / 1e3,
-                    progress.sessionLossCount());
+                    progress.sessionLossCount(),
+                    run.getSubscribers().getMessageCount());
         }
     }
 }

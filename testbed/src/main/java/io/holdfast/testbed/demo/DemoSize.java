@@ -16,6 +16,12 @@ record DemoSize(int matcherCount, int gatewayCount, int sessionCount, int reques
 
     ClusterPlan createPlan(int basePort) {
         return new ClusterPlan(
-                matcherCount, gatewayCount, sessionCount, sessionCount / SESSIONS_PER_FIRM, SYMBOL_COUNT, basePort);
+                        matcherCount,
+                        gatewayCount,
+                        sessionCount,
+                        sessionCount / SESSIONS_PER_FIRM,
+                        SYMBOL_COUNT,
+                        basePort)
+                .withLearnerCount(1);
     }
 }
