@@ -26,7 +26,6 @@ public record FeedSettings(
         long replayBytes,
         int ringBytes) {
     public static final long PRODUCTION_REPLAY_BYTES = 256L * 1024 * 1024;
-    public static final int PRODUCTION_RING_BYTES = 8 * 1024 * 1024;
 
     private static final int MAX_BINARY_CONNECTION_COUNT = 256;
     private static final int MAX_FIX_CONNECTION_COUNT = 4096;

@@ -38,7 +38,7 @@ final class RunningLearner implements AutoCloseable {
                     TestLearner.PASSWORD);
         }
         loop = new EventLoop(directory, EventLoop.Options.BLOCKING);
-        learner = new TestLearner(loop, log, feed, null, replayBytes, FeedSettings.PRODUCTION_RING_BYTES);
+        learner = new TestLearner(loop, log, feed, null, replayBytes, /* ringBytes= */ 1024 * 1024);
         loopResult = CompletableFuture.runAsync(() -> loop.run(learner), task -> new Thread(task, "engine").start());
         waitUntil(learner::hasAppliedLog);
     }

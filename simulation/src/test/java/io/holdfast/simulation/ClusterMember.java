@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /** One machine that runs a production matcher or gateway, through all its restarts. */
-abstract sealed class ClusterMember permits MatcherMember, GatewayMember {
+abstract sealed class ClusterMember permits MatcherMember, GatewayMember, LearnerMember {
     final NodeId id;
     final SimulatedNode node;
     final ClusterPlan plan;

@@ -78,6 +78,9 @@ final class MinorityFaultSchedule {
                 restartMajorityMember();
             }
         }
+        // The subscribers must see the cancels at the Logouts, whose reports the brokers do not get.
+        simulation.learners.ifPresent(SimulatedLearners::repairAll);
+        simulation.learners.ifPresent(SimulatedLearners::waitUntilSubscribed);
         simulation.waitUntilPhase(Phase.DONE);
         simulation.getRecording().sessions().forEach(this::checkNoLateResponse);
         simulation.report.addCount("audits with a faulty minority", 1);

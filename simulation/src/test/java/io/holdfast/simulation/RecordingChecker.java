@@ -64,7 +64,7 @@ final class RecordingChecker {
                 getCloseEpochNs(),
                 Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS),
                 VenueRules.ofConfig(plan.config(), faults.firmBlocks));
-        CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options);
+        CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options, simulation.feedRecording);
         result.examples().forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
         // A reclaimed range is gap-filled, as a skipped lease is.

@@ -28,7 +28,7 @@ final class SimulatedCluster {
     final List<GatewayMember> gateways = new ArrayList<>();
     final List<ClusterMember> members = new ArrayList<>();
 
-    private final Long2LongHashMap entryHashes = new Long2LongHashMap(0);
+    final Long2LongHashMap entryHashes = new Long2LongHashMap(0);
     private final Simulator simulator;
     private final RunReport report;
     private boolean isForcedRecoveryAllowed;

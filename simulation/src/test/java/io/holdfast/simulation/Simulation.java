@@ -6,6 +6,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.feed.FeedRecording;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionProfile;
@@ -16,6 +17,7 @@ import io.holdfast.platform.simulation.Simulator;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -37,6 +39,10 @@ final class Simulation {
     final SimulatedCluster cluster;
     final SimulatedNode brokerNode;
     final DeclaredFaults declaredFaults = new DeclaredFaults();
+    final Optional<SimulatedLearners> learners;
+
+    /** Null in a run without learners. */
+    FeedRecording feedRecording;
 
     private final BrokerFleet fleet;
     private Clock brokerClock;
@@ -53,6 +59,9 @@ final class Simulation {
             brokerClock = environment.getClock();
             return fleet.createHeapGroup(0, environment);
         });
+        learners = plan.config().learners().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SimulatedLearners(this, fleet::getPhase));
     }
 
     /** Runs a cluster, a workload and a fault schedule that {@code seed} alone determines. */
@@ -60,12 +69,14 @@ final class Simulation {
         RandomGenerator random = new SplittableRandom(seed).split();
         SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
         ControlsSchedule controls = new ControlsSchedule(seed);
-        ClusterPlan plan = controls.addControls(planner.createClusterPlan(seed));
+        ClusterPlan venue = controls.addControls(planner.createClusterPlan(seed));
+        ClusterPlan plan = SimulatedLearners.isUsedBy(seed) ? SimulatedLearners.addLearners(venue) : venue;
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
         GatewayOperations operations = new GatewayOperations(simulation);
         operations.prepareCluster();
         simulation.runWithFaults(() -> {
             controls.scheduleKillSwitch(simulation);
+            simulation.learners.ifPresent(SimulatedLearners::startFaults);
             new StorageSchedule(simulation).scheduleShortage();
             if (operations.isUsed()) {
                 operations.scheduleOperations();
@@ -176,14 +187,17 @@ final class Simulation {
     private void runPhases(Runnable injectFaults) {
         cluster.repairAll();
         cluster.waitUntilLive();
+        learners.ifPresent(SimulatedLearners::startNodes);
         brokerNode.start();
         waitUntilPhase(Phase.TIMED);
         long loadStartNs = simulator.getNowNs();
         fleet.setLogoutDeferred(true);
         injectFaults.run();
         report.printTrace(() -> "all faults end");
+        learners.ifPresent(SimulatedLearners::repairAll);
         cluster.repairAll();
         cluster.waitUntilLive();
+        learners.ifPresent(SimulatedLearners::waitUntilSubscribed);
         if (cluster.gateways.size() > 1 || declaredFaults.hasGatewayFault) {
             // A broker does not wait for the outcome of a request that it has gap-filled.
             simulator.runFor(LATE_COPY_TIMEOUT_NS);
@@ -192,6 +206,7 @@ final class Simulation {
         cluster.waitUntilLive();
         waitForScheduledClose(loadStartNs);
         cluster.compareReplicas();
+        feedRecording = learners.map(SimulatedLearners::finishRecording).orElse(null);
     }
 
     private void waitForScheduledClose(long loadStartNs) {

@@ -74,6 +74,7 @@ public final class WatchCommand implements Runnable {
         }
     }
 
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null without a terminal again.
     private void printFrame(String frame) {
         if (!frame.equals(lastFrame)) {
             lastFrame = frame;
