@@ -18,4 +18,5 @@ but their start times, by which `DuplicateDetector` stopped the later one.
 
 ## Test
 
-`FencingTest` on real processes, `ReplacementSimulationTest`, and `FencingModelTest`.
+`FencingTest` on real processes, `FencingScenarioTest` and `FencingModelTest`. With the comparison of generations turned off, 37 of the 40 seeds of
+`ReplacementSimulationTest` fail.

@@ -313,8 +313,9 @@ final class Handshake implements ConnectionHandler {
         if (peerIds.equals(FormatIds.NONE)) {
             localVerdict = Verdict.ACCEPT;
         } else if (peerGenerations == null && !sentGenerations.equals(Generations.INITIAL)) {
-            // An earlier release would count this node together with a fenced matcher.
-            localVerdict = Verdict.OUTDATED;
+            // An earlier release would count this node together with a fenced matcher. Only DUPLICATE stops one.
+            localVerdict =
+                    sentGenerations.isReplaced(getPeerId(), Generations.INITIAL) ? Verdict.DUPLICATE : Verdict.OUTDATED;
         } else {
             localVerdict = filter.checkPeer(
                     getPeerId(), peerIds, Objects.requireNonNullElse(peerGenerations, Generations.INITIAL));
@@ -330,7 +331,8 @@ final class Handshake implements ConnectionHandler {
             throw new RefusedException(getPeerId() + " has met an earlier process with this node's ID");
         }
         if (localVerdict == Verdict.DUPLICATE) {
-            throw new RefusedException("two processes run as " + getPeerId() + ", and the peer is the later one");
+            throw new RefusedException(
+                    "two processes run as " + getPeerId() + ", and the peer is the later or the replaced one");
         }
         if (localVerdict == Verdict.REFUSE || peerVerdict == Verdict.REFUSE) {
             throw new RefusedException(
