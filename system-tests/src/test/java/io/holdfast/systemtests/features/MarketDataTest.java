@@ -24,6 +24,7 @@ import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,7 +175,8 @@ class MarketDataTest {
             try (FixClient subscriber = new FixClient(
                     TestSession.ofBroker(file.readBrokers().getFirst()),
                     file.config().fixTls().createContext().getSocketFactory())) {
-                subscriber.logOnWithReset(file.readFeeds().getFirst().getFixAddress());
+                FeedEntry feed = file.readFeeds().getFirst();
+                subscriber.logOnWithReset(new InetSocketAddress(feed.host(), feed.fixPort()));
                 subscriber.expectResponse("35=V|262=id|263=0|264=0|267=1|269=0|146=1|55=" + symbol, "35=W|268=0");
             }
             assertThat(runCommand(tlsCluster, "watch", "--once", symbol).assertExitCode(0))
