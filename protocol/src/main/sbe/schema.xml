@@ -1429,6 +1429,22 @@
 
   <!-- Audit and export: template IDs 400 to 419. -->
 
+  <!-- A request, which is stored as it is: the commit of requests that the gateway received between the two times was slow. -->
+  <sbe:message name="CommitDelay" id="400" sinceVersion="5">
+    <field name="gatewayIndex" id="1" type="int32"/>
+    <field name="firstReceivedTimeNs" id="2" type="int64"/>
+    <field name="lastReceivedTimeNs" id="3" type="int64"/>
+    <field name="lastCommitTimeNs" id="4" type="int64"/>
+    <field name="maxDelayNs" id="5" type="int64"
+           description="The longest time from the receipt of one of them to its commit"/>
+  </sbe:message>
+
+  <!-- Asks any matcher for a ResultPage of the latest CommitDelays, oldest first. -->
+  <sbe:message name="ListCommitDelays" id="401" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- Market data: template IDs 420 to 439. -->
 
   <!-- Controls, auctions, order terms and supervision: template IDs 440 to 479. -->

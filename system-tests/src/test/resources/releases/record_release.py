@@ -3,8 +3,10 @@
 
 usage: record_release.py LAUNCHER clean|crash OUTPUT.zip
 
-LAUNCHER is bin/holdfast of the release. Three matchers and two gateways run the same scenario before and after a
-snapshot, also with names and fields at their limits, and then commit held cancels that a Logon has overtaken.
+LAUNCHER is bin/holdfast of release 0.3.0 or later; the history has this script as it recorded the earlier ones.
+Three matchers and two gateways run the same scenario before and after a
+snapshot, also with names and fields at their limits, and then commit held cancels that a Logon has overtaken,
+refuse Logons, reuse ClOrdIDs that got 380=4, and answer a firm that the storage budget restricts.
 "clean" stops them with SIGTERM. "crash" pauses the
 matchers, sends requests that end up only in the journal of gateway 0 and the copies of gateway 1, and sends SIGKILL to
 every node.
@@ -14,10 +16,11 @@ a restart on a copy of them:
   expected/SESSION.next    the broker's next MsgSeqNum
   expected/SESSION.resend  the application messages of a full resend, as they were first received
   expected/SESSION.status  the answer to a status request for each order that was ever accepted
-A release that has backups adds, in the clean archive:
+The clean archive also has:
   backup/                  its backup of the final state, with the archive of the closed days
   expected/KIND.jsonl      its export of the trades and of the orders from that archive
 """
+import contextlib
 import csv
 import datetime
 import json
@@ -50,6 +53,8 @@ SESSION_POLICIES = {
 # These log on only once, so their reports stay undelivered and outlive every close of the day.
 ABSENT_SESSIONS = ("F001S04", "F002S04")
 LIMIT_SYMBOLS = ["US0378331005.XNAS.COMMON.STOCK.A"[:length] for length in (1, 8, 9, 12, 16, 17, 24, 25, 31, 32)]
+# More status answers than the reserve of a restricted firm holds.
+RESERVE_ANSWER_COUNT = 11_000
 RESEND_FIELDS = "43=Y|122=20200101-00:00:00"
 SESSION_MESSAGE_TYPES = set("012345A")
 TRANSMISSION_TAGS = {"9", "10", "43", "52", "97", "122"}
@@ -81,6 +86,16 @@ class Broker:
         self.send_message("A", f"98=0|108=120|553={self.name}|554={self.password}")
         self.read_until("|35=A|")
 
+    def attempt_logon(self, seq_num, fields="98=0|108=120"):
+        """Sends a Logon that the venue may refuse, and ends the connection. Returns the venue's first message."""
+        self.socket = socket.create_connection(("127.0.0.1", BASE_PORT + 100), timeout=30)
+        self.input = ""
+        self.send_message("A", f"{fields}|553={self.name}|554={self.password}", seq_num)
+        response = self.read_message()
+        self.socket.close()
+        time.sleep(0.5)
+        return response
+
     def log_out(self):
         self.send_message("5", "58=done")
         while self.read_message():
@@ -108,6 +123,13 @@ class Broker:
                 seq_num += 1
             self.send_message("4", f"{RESEND_FIELDS}|123=Y|36={self.next_seq_num}", seq_num)
         return text
+
+    def read_until_idle(self):
+        self.socket.settimeout(1)
+        with contextlib.suppress(TimeoutError):
+            while self.read_message():
+                pass
+        self.socket.settimeout(30)
 
     def read_until(self, expected_text):
         while text := self.read_message():
@@ -276,6 +298,7 @@ def run_scenario(venue, brokers, first_day):
         resetting.read_until("|35=5|")
         resetting.log_out()
         time.sleep(0.5)
+        resetting.attempt_logon(resetting.next_seq_num)
         resetting.next_seq_num = 1
         resetting.log_on()
         run_trading_day(venue, brokers, day)
@@ -340,6 +363,64 @@ def overtake_held_cancels(venue, buyer):
     buyer.log_on()
 
 
+def refuse_logons(broker):
+    broker.log_out()
+    assert "|35=5|" in broker.attempt_logon(2)
+    assert "|35=5|" in broker.attempt_logon(broker.next_seq_num, "98=0|108=120|789=999999999")
+    broker.log_on()
+    broker.read_until_idle()
+
+
+@contextlib.contextmanager
+def stop_matchers(venue):
+    venue.signal_nodes("matcher-*", signal.SIGKILL)
+    time.sleep(0.5)
+    yield
+    for index in range(3):
+        venue.run_launcher("local", "start", "--dir", venue.directory, f"matcher-{index}")
+    venue.wait_until_ready("gateway-0")
+
+
+def reuse_refused_cl_ord_ids(venue, broker):
+    buy = "55=SYM0007|54=1"
+    terms = f"{buy}|40=2|38=10|44=1|59=1"
+    for name in ("FIRST", "SECOND", "THIRD"):
+        broker.send_request("D", name, terms)
+    with stop_matchers(venue):
+        for name in ("FIRST", "SECOND", "THIRD"):
+            assert "|380=4|" in broker.send_request("G", f"REFUSED-{name}", f"41={name}|{terms}")
+        for name in ("REFUSED-ORDER", "REFUSED-SECOND"):
+            assert "|380=4|" in broker.send_request("D", name, terms)
+        assert "|150=6|" in broker.send_request("F", "HELD-THIRD", f"41=REFUSED-THIRD|{buy}")
+    for name in ("REFUSED-FIRST", "REFUSED-ORDER"):
+        broker.send_request("D", name, terms)
+    for name in ("REFUSED-FIRST", "REFUSED-SECOND"):
+        broker.send_request("F", f"CANCEL-{name}", f"41={name}|{buy}")
+
+
+def exhaust_storage_reserve(venue, broker):
+    """A budget below the state's size restricts every firm. Beyond the firm's reserve, answers are sent and not stored."""
+    buy = "55=SYM0007|54=1"
+    terms = f"{buy}|40=2|38=10|44=1|59=1"
+    for name in ("KEPT", "CANCELLED"):
+        broker.send_request("D", name, terms)
+    config_path = venue.directory / "cluster.toml"
+    config = config_path.read_text()
+    with stop_matchers(venue):
+        config_path.write_text(config + "\n[storage]\nmemory_budget_mib = 1\n")
+    time.sleep(3)
+    assert "|150=0|" not in broker.send_request("D", "RESTRICTED", terms)
+    for _ in range(RESERVE_ANSWER_COUNT):
+        broker.get_status("KEPT", buy)
+    assert "|35=j|" in broker.send_request("D", "UNSTORED-ORDER", terms)
+    broker.send_request("G", "UNSTORED-REPLACE", f"41=CANCELLED|{buy}|40=2|38=20|44=1|59=1")
+    for name in ("UNKNOWN", "UNSTORED-REPLACE", "CANCELLED"):
+        broker.send_request("F", f"CANCEL-{name}", f"41={name}|{buy}")
+    broker.send_request("q", "UNSTORED-MASS-CANCEL", "530=1|55=SYM0006")
+    with stop_matchers(venue):
+        config_path.write_text(config)
+
+
 def crash_during_outage(venue, buyer):
     buy = "55=SYM0005|54=1"
     venue.signal_nodes("matcher-*", signal.SIGSTOP)
@@ -396,11 +477,17 @@ def record_release(launcher, stop_mode, archive_path, work_directory):
         run_scenario(venue, brokers, 3)
         reuse_limit_symbols(venue, brokers)
         overtake_held_cancels(venue, brokers["F001S01"])
+        for name in ("F001S02", "F001S05", "F001S06"):
+            brokers[name].log_on()
+            brokers[name].read_until_idle()
+        refuse_logons(brokers["F001S02"])
+        reuse_refused_cl_ord_ids(venue, brokers["F001S05"])
+        exhaust_storage_reserve(venue, brokers["F001S06"])
         # Lets the leader log the checksum of all reports, which a replay verifies.
         time.sleep(3)
         if stop_mode == "crash":
             crash_during_outage(venue, brokers["F001S01"])
-        elif b"verify-backup" in venue.run_launcher("--help"):
+        else:
             record_backup(venue)
     stop_time = format_time()
     shutil.copytree(venue.directory, work_directory / "copy")

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
+import io.holdfast.protocol.sbe.ListCommitDelaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListHistoryDecoder;
@@ -43,6 +44,7 @@ public final class OperatorGuard implements LinkHandler {
             ListReportsDecoder.TEMPLATE_ID,
             ListClosedDaysDecoder.TEMPLATE_ID,
             ListFailoverDelaysDecoder.TEMPLATE_ID,
+            ListCommitDelaysDecoder.TEMPLATE_ID,
             ReadArchiveBlockDecoder.TEMPLATE_ID,
             ReadArchivedSessionsDecoder.TEMPLATE_ID,
             // These two need an earlier StartBackup on their link.

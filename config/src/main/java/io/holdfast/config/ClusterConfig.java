@@ -97,14 +97,6 @@ public record ClusterConfig(
         return copyWith(keySource, sessions, instruments, newControls, maxClusterVersion, compressesLinks);
     }
 
-    /** Tells whether a definition has no effect before cluster version 3. */
-    public boolean hasVersion3Definition() {
-        return !controls.equals(ControlDefinitions.NONE)
-                || !gatewaySettings.regulatoryTags().isEmpty()
-                || sessions.stream().anyMatch(SessionDefinition::needsVersion3)
-                || instruments.stream().anyMatch(InstrumentDefinition::needsVersion3);
-    }
-
     public ClusterConfig withMaxClusterVersion(int version) {
         return copyWith(keySource, sessions, instruments, controls, version, compressesLinks);
     }

@@ -96,8 +96,4 @@ public record InstrumentDefinition(
     public InstrumentDefinition withBand(PriceBand newBand) {
         return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand);
     }
-
-    public boolean needsVersion3() {
-        return !band.equals(PriceBand.NONE);
-    }
 }

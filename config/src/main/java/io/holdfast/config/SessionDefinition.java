@@ -161,8 +161,4 @@ public record SessionDefinition(
                 statusMessages,
                 venueWide);
     }
-
-    public boolean needsVersion3() {
-        return venueWide || statusMessages;
-    }
 }

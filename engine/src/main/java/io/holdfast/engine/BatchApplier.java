@@ -10,6 +10,7 @@ import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
@@ -159,6 +160,11 @@ final class BatchApplier {
             case FailoverDelayDecoder.TEMPLATE_ID -> {
                 if (state.version.isAtLeast(ClusterVersion.V3)) {
                     state.failoverDelays.addDelay(buffer, offset);
+                }
+            }
+            case CommitDelayDecoder.TEMPLATE_ID -> {
+                if (state.version.isAtLeast(ClusterVersion.V5)) {
+                    state.commitDelays.addDelay(buffer, offset);
                 }
             }
             case LogonSeriesDecoder.TEMPLATE_ID ->

@@ -66,15 +66,7 @@ final class DefinitionApplier {
                 state.numbering.initializeSession(sessionId);
             }
             state.matching.defineSession(sessionId, state.directory.getFirmId(sessionId), session.sbeRewind());
-            state.archivedSessions.addSession(
-                    sessionId,
-                    state.matching.getLastExecId(),
-                    timestampNs,
-                    // A reset moves the session's index back, but not that of its last run.
-                    Math.max(
-                            state.sessions.getNumberedReportIndex(sessionId),
-                            state.runs.getLastRunReportIndex(sessionId)),
-                    state.runs.getEndRun(sessionId));
+            state.archiveDefinition(sessionId, timestampNs);
             listener.onSessionDefined(sessionId, state.directory.getVersion(sessionId));
         }
     }

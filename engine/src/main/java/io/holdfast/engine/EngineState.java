@@ -52,7 +52,8 @@ final class EngineState {
     final OrderRateStates orderRates;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
-    final FailoverDelays failoverDelays;
+    final DelayRecords failoverDelays;
+    final DelayRecords commitDelays;
 
     /** Local to this replica. */
     @Nullable
@@ -112,7 +113,8 @@ final class EngineState {
             runs.storeLastRuns(directory.getSessionCount(), dayStartPosition);
             numbering.onDaySealed();
         });
-        this.failoverDelays = new FailoverDelays(memory, store);
+        this.failoverDelays = DelayRecords.openFailoverDelays(memory, store);
+        this.commitDelays = DelayRecords.openCommitDelays(memory, store);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 
@@ -124,6 +126,24 @@ final class EngineState {
 
     boolean hasBackgroundWork() {
         return matching.hasBackgroundWork() || reclaimer.isRunning() || purger.isRunning();
+    }
+
+    /** Adds the session's current definition to those that the archive and the audit trail read. */
+    void archiveDefinition(int sessionId, long timestampNs) {
+        archivedSessions.addSession(
+                sessionId,
+                matching.getLastExecId(),
+                timestampNs,
+                // A reset moves the session's index back, but not that of its last run.
+                Math.max(sessions.getNumberedReportIndex(sessionId), runs.getLastRunReportIndex(sessionId)),
+                runs.getEndRun(sessionId));
+    }
+
+    /** Repeats one definition with a time, from which the audit trail knows that versions before 4 had ended by then. */
+    void recordActivationTime(long timestampNs) {
+        if (directory.hasSession(0)) {
+            archiveDefinition(0, timestampNs);
+        }
     }
 
     /** Runs once, at the activation of cluster version 3. */

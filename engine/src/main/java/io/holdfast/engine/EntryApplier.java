@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
 /** Applies the commands of one log entry in resumable steps. */
@@ -30,6 +31,7 @@ final class EntryApplier {
     private final BatchApplier batches;
     private final CommandApplier commands;
     private final Runnable startArchive;
+    private final LongConsumer recordActivationTime;
     private final Runnable onVersion4Activated;
     private final ReportRetention retention;
     private final IntConsumer freeRemovedRegions;
@@ -44,6 +46,7 @@ final class EntryApplier {
         this.maxClusterVersion = config.maxClusterVersion();
         this.freeRemovedRegions =
                 clusterVersion -> config.snapshot().layout().freeRemovedRegions(state.memory, clusterVersion);
+        this.recordActivationTime = state::recordActivationTime;
         this.venue = state.venue;
         this.matching = state.matching;
         this.feedSessions = matching.getFeedSessions();
@@ -129,6 +132,9 @@ final class EntryApplier {
         }
         if (startsVersion3) {
             startArchive.run();
+        }
+        if (previousVersion < ClusterVersion.V5 && clusterVersion >= ClusterVersion.V5) {
+            recordActivationTime.accept(timestampNs);
         }
         if (version.isAtLeast(ClusterVersion.V3)) {
             matching.startLinkingClOrdIds();

@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -80,6 +81,7 @@ public final class MessageValidator {
                 SuspendFirmDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
+                CommitDelayDecoder.class,
                 HeldRequestDecoder.class);
         addLayouts(
                 Kind.COMMAND,

@@ -112,8 +112,13 @@ public final class VenueQueries {
     }
 
     /** The result is valid until the next restore. */
-    public FailoverDelays getFailoverDelays() {
+    public DelayRecords getFailoverDelays() {
         return getState().failoverDelays;
+    }
+
+    /** The result is valid until the next restore. */
+    public DelayRecords getCommitDelays() {
+        return getState().commitDelays;
     }
 
     public long getDefinitionRevision() {

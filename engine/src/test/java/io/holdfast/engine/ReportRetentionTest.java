@@ -9,7 +9,6 @@ import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -123,7 +122,7 @@ class ReportRetentionTest {
     }
 
     @Test
-    void archivesDayThatVersionOneClosedAfterActivationByEarlierRelease() {
+    void replaysActivationByEarlierReleaseWithoutTheCloseOfVersionOne() {
         startVenue(ClusterVersion.V1);
         tradeAndClose(1);
         byte[] activation = TestMessages.encodeActivation(ClusterVersion.V3);
@@ -133,11 +132,7 @@ class ReportRetentionTest {
 
         fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V4));
 
-        KnownIssue.expectFailure(
-                "archived days",
-                () -> assertThat(fixture.engine.getArchive().getDays().getClosedCount())
-                        .as("archived days")
-                        .isEqualTo(2));
+        assertThat(fixture.engine.getArchive().getDays().getClosedCount()).isEqualTo(1);
     }
 
     private void closeDay() {

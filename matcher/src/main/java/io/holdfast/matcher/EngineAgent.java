@@ -197,7 +197,6 @@ final class EngineAgent implements Agent {
                 this::mayCauseReports,
                 () -> log.getStatus().leaderIndex());
         matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
-        operators.setRetirementListener(peerVersions::excludeGateway);
         Consumer<GatewaySet> setGateways = gateways -> {
             connections.knownGateways().mergeWith(gateways);
             peerVersions.setGateways(gateways);

@@ -6,7 +6,6 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,8 +17,6 @@ final class PeerVersions {
     private final int matcherCount;
     private final int ownMaxVersion;
     private GatewaySet gateways;
-    /** Gateways whose retirement waits for the cluster version that can commit it. */
-    private final BitSet retiringIds = new BitSet();
 
     private int commonVersion = ClusterVersion.MIN_SERVED;
 
@@ -42,14 +39,6 @@ final class PeerVersions {
     void setGateways(GatewaySet newGateways) {
         gateways = newGateways;
         updateCommonVersion();
-    }
-
-    /** A dead gateway would otherwise keep cluster version 3, and so its own retirement, from ever being committed. */
-    void excludeGateway(int clientId) {
-        if (clientId >= 0 && clientId < gateways.idCount()) {
-            retiringIds.set(clientId);
-            updateCommonVersion();
-        }
     }
 
     /** Returns a handler that tracks each link, passes every event to {@code handler}, and each new link to {@code openListener}. */
@@ -90,8 +79,7 @@ final class PeerVersions {
                 .filter(peer -> peer.kind() == NodeId.Kind.MATCHER)
                 .count();
         boolean areAllLinked = linkedMatcherCount == matcherCount - 1
-                && gateways.streamMembers()
-                        .allMatch(id -> retiringIds.get(id) || maxVersions.containsKey(NodeId.ofGateway(id)));
+                && gateways.streamMembers().allMatch(id -> maxVersions.containsKey(NodeId.ofGateway(id)));
         commonVersion = areAllLinked ? getLinkedVersion() : ClusterVersion.MIN_SERVED;
     }
 }

@@ -1,15 +1,10 @@
 package io.holdfast.records;
 
-import io.holdfast.config.ConfigException;
-import io.holdfast.config.TradingDay;
 import io.holdfast.control.operator.ClientOptions;
 import io.holdfast.control.operator.OperatorClient;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -40,21 +35,6 @@ final class ArchiveOptions {
 
     void useClient(Consumer<OperatorClient> action) {
         clientOptions.runWithClient((_, client) -> action.accept(client));
-    }
-
-    /** Returns the time zone of the venue's dates, or nothing if {@code --config} cannot be read. */
-    Optional<ZoneId> findTimeZone() {
-        try {
-            TradingDay tradingDay = clientOptions
-                    .getConfigOption()
-                    .readFile()
-                    .config()
-                    .matcherSettings()
-                    .tradingDay();
-            return Optional.of(tradingDay == null ? ZoneOffset.UTC : tradingDay.timeZone());
-        } catch (ConfigException _) {
-            return Optional.empty();
-        }
     }
 
     private DayCatalog fetchCatalog() {

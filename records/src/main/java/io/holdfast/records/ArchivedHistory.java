@@ -5,8 +5,8 @@ import io.holdfast.control.operator.StoredMessage;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
+import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -32,7 +32,7 @@ final class ArchivedHistory {
 
     private final DateReader reader;
     private final SessionIdentities sessions;
-    private final FailoverIndex failovers;
+    private final DelayIndex delays;
     private final String senderCompId;
     private final List<TrailMerger.Numbering> numberings = new ArrayList<>();
     private final TrailAmender amender = new TrailAmender();
@@ -41,17 +41,17 @@ final class ArchivedHistory {
     private final long baseReportIndex;
 
     private boolean isComplete;
-    private boolean hasReportsBeforeVersion3;
 
-    /** Runs the first pass, which also fills {@code sessions} and {@code failovers}. */
-    ArchivedHistory(DateReader reader, SessionIdentities sessions, FailoverIndex failovers, String senderCompId) {
-        this.failovers = failovers;
+    /** Runs the first pass, which also fills {@code sessions} and {@code delays}. */
+    ArchivedHistory(DateReader reader, SessionIdentities sessions, DelayIndex delays, String senderCompId) {
+        this.delays = delays;
         this.reader = reader;
         this.sessions = sessions;
         this.senderCompId = senderCompId;
         Pass pass = new Pass(this::addNumbering, (_, _) -> {});
         isComplete = reader.readItems((message, isOfDay) -> {
             amender.addAmendment(message, sessions.findSessionId(senderCompId), isOfDay);
+            addDelay(message);
             pass.onItem(message, isOfDay);
         });
         baseReportIndex = pass.foundBaseIndex;
@@ -95,7 +95,7 @@ final class ArchivedHistory {
                 .filter(earlierReader -> earlierReader.getLastDayNumber() == firstDayNumber - 1)
                 .findFirst()
                 .map(earlierReader ->
-                        new ArchivedHistory(earlierReader, earlierSessions, new FailoverIndex(), senderCompId));
+                        new ArchivedHistory(earlierReader, earlierSessions, new DelayIndex(), senderCompId));
     }
 
     int getFirstDayNumber() {
@@ -130,9 +130,12 @@ final class ArchivedHistory {
         return isComplete;
     }
 
-    /** Tells whether the trail begins before the archive stored numbers, notices, rejects and session definitions. */
-    boolean hasReportsBeforeVersion3() {
-        return hasReportsBeforeVersion3;
+    private void addDelay(DirectBuffer message) {
+        switch (Messages.getTemplateId(message, 0)) {
+            case FailoverDelayDecoder.TEMPLATE_ID -> delays.addFailoverDelay(message);
+            case CommitDelayDecoder.TEMPLATE_ID -> delays.addCommitDelay(message);
+            default -> {}
+        }
     }
 
     private void addNumbering(TrailMerger.Numbering numbering) {
@@ -188,10 +191,6 @@ final class ArchivedHistory {
                 }
                 case ReportDecoder.TEMPLATE_ID -> {
                     report.wrapAndApplyHeader(message, 0, header);
-                    hasReportsBeforeVersion3 |= isOfDay
-                            && precedesVersion3()
-                            && (report.sessionId() == sessionId
-                                    || findDropCopy(sessionId).isPresent());
                     if (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId) {
                         reportCount++;
                         if (isOfDay) {
@@ -211,7 +210,6 @@ final class ArchivedHistory {
                         passLocalMessage(copyMessage(message));
                     }
                 }
-                case FailoverDelayDecoder.TEMPLATE_ID -> failovers.addDelay(message);
                 default -> {}
             }
         }
@@ -236,13 +234,6 @@ final class ArchivedHistory {
             localMessagesByRun.put(run.firstReportIndex(), body);
             onNumbering.accept(new TrailMerger.LocalMessage(
                     new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, run.runIndex(), body)));
-        }
-
-        private boolean precedesVersion3() {
-            return switch (report.requestType()) {
-                case NEW_ORDER, CANCEL, REPLACE -> Receipt.readReceipt(report) == Receipt.NONE;
-                default -> false;
-            };
         }
 
         private Optional<SessionIdentity> findDropCopy(int sessionId) {

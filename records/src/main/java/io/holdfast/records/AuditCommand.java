@@ -6,6 +6,8 @@ import io.holdfast.control.operator.AuditSource;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.StoredMessage;
 import io.holdfast.engine.archive.ArchiveFile;
+import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Parameters;
 public final class AuditCommand implements Runnable {
     private static final int FIRST_SEARCH_DAY_COUNT = 7;
     private static final int SEARCH_GROWTH_FACTOR = 4;
+    private static final String OLD_VERSION_DOUBT =
+            "it may begin before cluster version 4, so messages may be missing or differ from those sent";
 
     @Parameters(paramLabel = "SESSION", description = "The broker's SenderCompID.")
     private String senderCompId = "";
@@ -50,8 +54,7 @@ public final class AuditCommand implements Runnable {
     private final Output output = new Output();
 
     private final SessionIdentities sessions = new SessionIdentities();
-    private final FailoverIndex failovers = new FailoverIndex();
-    private final PendingStatusCheck pendingStatuses = new PendingStatusCheck();
+    private final DelayIndex delays = new DelayIndex();
     private final TrailCheck trailCheck = new TrailCheck();
 
     /** Reads the session's messages in the order sent, as often as it is called. */
@@ -75,19 +78,24 @@ public final class AuditCommand implements Runnable {
         AuditSource source = new AuditSource(client);
         source.findWarning().ifPresent(warning -> System.err.println("holdfast: " + warning));
         source.listArchivedSessions().forEach(sessions::addArchivedSession);
-        if (sessions.isEmpty()) {
-            source.listSessions()
-                    .forEach(session -> sessions.addIdentity(
-                            session.sessionId(), 0, SessionIdentity.ofDefinition(session.definition())));
-        }
-        source.listFailoverDelays().forEach(failovers::addDelay);
+        source.listFailoverDelays().forEach(delays::addFailoverDelay);
+        source.listCommitDelays().forEach(delays::addCommitDelay);
         int sessionId = getSessionId();
         TrailAmender amender = new TrailAmender();
         source.listAmendments(sessionId)
                 .forEach(message -> amender.addAmendment(message, sessionId, /* isOfDay= */ true));
         trailCheck.addAmender(amender);
+        List<ClosedDayInfoDecoder> closedDays = source.listClosedDays();
+        long retainedSinceNs = closedDays.stream()
+                .filter(day -> day.reclaimed() == Flag.TRUE)
+                .mapToLong(ClosedDayInfoDecoder::closeTimeNs)
+                .max()
+                .orElse(0);
+        if (!sessions.provesVersion4At(retainedSinceNs)) {
+            trailCheck.addDoubt(OLD_VERSION_DOUBT);
+        }
         History history = consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer);
-        printMessages(history, createSelector(history, () -> CloseTimes.listTimesNs(source.listClosedDays())));
+        printMessages(history, createSelector(history, () -> CloseTimes.listTimesNs(closedDays)));
         trailCheck.requireExactTrail();
     }
 
@@ -98,22 +106,19 @@ public final class AuditCommand implements Runnable {
         }
         List<DateReader> readers = DateReader.createReaders(archive, days, sessions);
         List<ArchivedHistory> histories = readers.stream()
-                .map(reader -> new ArchivedHistory(reader, sessions, failovers, senderCompId))
+                .map(reader -> new ArchivedHistory(reader, sessions, delays, senderCompId))
                 .toList();
         for (ArchivedHistory history : histories) {
             history.addLaterAmendments(archive);
             trailCheck.addAmender(history.getAmender());
         }
-        if (histories.stream().anyMatch(ArchivedHistory::hasReportsBeforeVersion3)) {
-            trailCheck.addDoubt(
-                    "before cluster version 3, it lacks MsgSeqNums, notices and rejects, and drop copies follow the session definitions at the upgrade");
+        if (readers.stream().anyMatch(reader -> reader.getOldRecords().mayLackMessages())) {
+            trailCheck.addDoubt(OLD_VERSION_DOUBT);
         }
         printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
-        readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         readers.forEach(DateReader::requireAllExpiries);
         archive.requireWholeDate(archivedDate);
-        pendingStatuses.requireKnownStatuses();
         trailCheck.requireExactTrail();
     }
 
@@ -165,16 +170,13 @@ public final class AuditCommand implements Runnable {
 
     private void readRecords(History history, Consumer<AuditRecord> consumer) {
         int sessionId = getSessionId();
-        history.readMessages(message -> consumer.accept(new AuditRecord(sessions, failovers, sessionId, message)));
+        history.readMessages(message -> consumer.accept(new AuditRecord(sessions, delays, sessionId, message)));
     }
 
     private void printMessages(History history, OrderSelector selector) {
         AtomicBoolean isFound = new AtomicBoolean();
         readRecords(history, record -> {
-            boolean isSelected = selector.isSelected(record);
-            pendingStatuses.addRecord(record, isSelected);
-            trailCheck.addMessage(record.message());
-            if (isSelected) {
+            if (selector.isSelected(record)) {
                 isFound.set(true);
                 trailCheck.addPrintedMessage(record.message());
                 output.printResult(record.formatFix() + (isExplained ? record.formatRequest() : ""), record.toRow());

@@ -27,7 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One stored message of a session, in the forms that the audit trail prints. */
-record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sessionId, StoredMessage message) {
+record AuditRecord(SessionIdentities sessions, DelayIndex delays, int sessionId, StoredMessage message) {
     private static final char SOH = '\u0001';
     private static final Pattern UNPRINTABLE_PATTERN = Pattern.compile("[^ -~]");
     private static final String REPLACE_MSG_TYPE = "G";
@@ -173,10 +173,13 @@ record AuditRecord(SessionIdentities sessions, FailoverIndex failovers, int sess
         }
         row.addValue("received_time", Output.formatTime(Receipt.getTimeNs(receipt)))
                 .addValue(
+                        "latest_commit_time",
+                        delays.findCommitTimeNs(receipt).map(Output::formatTime).orElse(null))
+                .addValue(
                         "gateway",
                         NodeId.ofGateway(Receipt.getGatewayIndex(receipt)).toString())
                 .addValue("resubmitted", Receipt.isResubmitted(receipt))
-                .addValue("failover_term", failovers.findTerm(receipt));
+                .addValue("failover_term", delays.findTerm(receipt));
         if (isBusinessReject()) {
             BusinessRejectDecoder reject = wrapReject();
             reject.skipRefMsgType();

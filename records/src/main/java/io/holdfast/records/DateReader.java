@@ -6,14 +6,11 @@ import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableLong;
@@ -28,7 +25,7 @@ final class DateReader {
     private final Archive archive;
     private final List<ArchiveFile> files;
     private final SessionIdentities sessions;
-    private final JoinedDayCheck joinedDayCheck;
+    private final OldRecordCheck oldRecords;
     private final Map<ArchiveFile, Long> firstSharedExecIds = new HashMap<>();
 
     /** The number of an unavailable day whose file may have expiries of the date. */
@@ -38,7 +35,7 @@ final class DateReader {
         this.archive = archive;
         this.files = files;
         this.sessions = sessions;
-        joinedDayCheck = new JoinedDayCheck(files.getFirst());
+        oldRecords = new OldRecordCheck(sessions);
     }
 
     /** Returns one reader for each run of consecutive days in {@code files}. A date has several after a clock has stepped back. */
@@ -66,7 +63,7 @@ final class DateReader {
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
     boolean readItems(ItemDecoder.ItemHandler handler) {
         ExpiryMatcher expiries = new ExpiryMatcher();
-        boolean isComplete = readOwnFiles(expiries.wrapHandler(handler));
+        boolean isComplete = readOwnFiles(expiries.wrapHandler(oldRecords.wrapHandler(handler)));
         int nextDayNumber = getLastDayNumber() + 1;
         for (ArchiveFile file : archive.listFilesAfter(getLastDayNumber())) {
             if (expiries.awaitsExpiries() && file.day().dayNumber() == nextDayNumber) {
@@ -92,7 +89,7 @@ final class DateReader {
         boolean isComplete = true;
         for (int index = 0; index < files.size(); index++) {
             ItemDecoder.ItemHandler dateHandler = index == 0
-                    ? joinedDayCheck.wrapHandler(handler)
+                    ? handler
                     : (message, isOfDay) -> handler.onItem(message, isOfDay || SealedDay.isExpiry(message, 0));
             isComplete &= archive.readDay(
                     files.get(index),
@@ -102,9 +99,9 @@ final class DateReader {
         return isComplete;
     }
 
-    /** Fails a command, after {@link #readItems}, if the first file has shown a close of an earlier date. */
-    void requireSingleDate(Supplier<Optional<ZoneId>> timeZone) {
-        joinedDayCheck.requireSingleDate(timeZone);
+    /** Valid after {@link #readItems}. */
+    OldRecordCheck getOldRecords() {
+        return oldRecords;
     }
 
     private ItemDecoder.ItemHandler omitSharedItems(ArchiveFile nextFile, ItemDecoder.ItemHandler handler) {

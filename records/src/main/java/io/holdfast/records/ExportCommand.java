@@ -1,5 +1,6 @@
 package io.holdfast.records;
 
+import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -71,10 +72,15 @@ public final class ExportCommand implements Runnable {
                 }
             });
         }
-        readers.forEach(reader -> reader.requireSingleDate(archiveOptions::findTimeZone));
         // A lost record also leaves its order open, and has its own error.
         if (isComplete && content == Content.ORDERS) {
             readers.forEach(DateReader::requireAllExpiries);
+        }
+        if (isComplete
+                && readers.stream().anyMatch(reader -> reader.getOldRecords().hasImportedReports())) {
+            throw new CommandException(
+                    date
+                            + " may have rows from before cluster version 3: their firm is the session's at the upgrade, and their time may be of an earlier date");
         }
         return isComplete;
     }

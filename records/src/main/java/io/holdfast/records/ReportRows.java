@@ -19,11 +19,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The columns of a report, which the export and the audit trail share. */
 final class ReportRows {
     /** A JSON string, so that no parser rounds it, and a CSV number. */
-    record Price(long units) {
+    record Price(String text) {
+        Price(long units) {
+            this(units == 0 ? "0" : InstrumentsFile.formatPrice(units));
+        }
+
         @JsonValue
         @Override
         public String toString() {
-            return units == 0 ? "0" : InstrumentsFile.formatPrice(units);
+            return text;
         }
     }
 
@@ -47,7 +51,7 @@ final class ReportRows {
     }
 
     static Row addReportValues(Row row, ReportDecoder decoder) {
-        return row.addValue("kind", formatEnum(decoder.kind()))
+        row.addValue("kind", formatEnum(decoder.kind()))
                 .addValue("request_type", formatEnum(decoder.requestType()))
                 .addValue("inbound_seq_num", Math.abs(decoder.inboundSeqNum()))
                 .addValue("exec_type", formatCode(decoder.execType()))
@@ -60,11 +64,8 @@ final class ReportRows {
                 .addValue("order_id", decoder.orderId())
                 .addValue("exec_id", decoder.execId())
                 .addValue("trade_id", decoder.tradeId())
-                .addValue("side", formatCode(decoder.side()))
-                .addValue("order_type", formatEnum(decoder.orderType()))
-                .addValue("time_in_force", formatEnum(decoder.timeInForce()))
-                .addValue("price", new Price(decoder.price()))
-                .addValue("order_quantity", decoder.orderQuantity())
+                .addValue("side", formatCode(decoder.side()));
+        return TermColumns.addTerms(row, decoder)
                 .addValue("cumulative_quantity", decoder.cumulativeQuantity())
                 .addValue("leaves_quantity", decoder.leavesQuantity())
                 .addValue("last_quantity", decoder.lastQuantity())

@@ -43,14 +43,12 @@ final class SessionIdentities {
     private final Int2ObjectHashMap<SequencedSet<Definition>> definitionsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, SessionIdentity>> identitiesById = new Int2ObjectHashMap<>();
     private final Map<String, Integer> idsBySenderCompId = new HashMap<>();
+    private boolean hasUntimedDefinition;
+    private long firstDefinitionTimeNs = Long.MAX_VALUE;
 
     /** {@code identity} applies to the reports after {@code lastExecId}. */
-    void addIdentity(int sessionId, long lastExecId, SessionIdentity identity) {
-        addDefinition(sessionId, new Definition(lastExecId, UNKNOWN, UNKNOWN, -1, identity));
-    }
-
-    boolean isEmpty() {
-        return definitionsById.isEmpty();
+    void addIdentity(int sessionId, long lastExecId, long timeNs, SessionIdentity identity) {
+        addDefinition(sessionId, new Definition(lastExecId, timeNs, UNKNOWN, -1, identity));
     }
 
     void addArchivedSession(DirectBuffer message) {
@@ -70,6 +68,11 @@ final class SessionIdentities {
                                 session.fixVersion(),
                                 session.dropCopy() == Flag.TRUE,
                                 session.venueWide() == Flag.TRUE)));
+    }
+
+    /** Tells whether cluster version 4 was surely active at {@code timeNs}. Only from that version has a definition a time. */
+    boolean provesVersion4At(long timeNs) {
+        return !hasUntimedDefinition || firstDefinitionTimeNs <= timeNs;
     }
 
     /** Returns -1 for an unknown {@code senderCompId}. */
@@ -110,6 +113,11 @@ final class SessionIdentities {
     }
 
     private void addDefinition(int sessionId, Definition definition) {
+        if (definition.timeNs > 0) {
+            firstDefinitionTimeNs = Math.min(firstDefinitionTimeNs, definition.timeNs);
+        } else {
+            hasUntimedDefinition = true;
+        }
         definitionsById.computeIfAbsent(sessionId, _ -> new LinkedHashSet<>()).add(definition);
         identitiesById.computeIfAbsent(sessionId, _ -> new TreeMap<>()).put(definition.lastExecId, definition.identity);
         idsBySenderCompId.put(definition.identity.senderCompId(), sessionId);

@@ -7,8 +7,6 @@ import java.util.List;
 
 /** Finds where a printed trail may differ from what the broker has received. */
 final class TrailCheck {
-    /** The default of the releases before cluster version 4, which is below the current one. */
-    private static final long VERSION_3_SEQUENCE_LEASE = 1 << 22;
 
     private static final int MAX_NAMED_COUNT = 20;
 
@@ -17,26 +15,12 @@ final class TrailCheck {
     private final List<String> otherDoubts = new ArrayList<>();
     private long unnamedCount;
 
-    /** Of the last numbered message if that has no run index, as before cluster version 4, and otherwise 0. */
-    private long lastUnindexedSeqNum;
-
     void addAmender(TrailAmender amender) {
         amenders.add(amender);
     }
 
     void addDoubt(String description) {
         otherDoubts.add(description);
-    }
-
-    /** Takes every message in order. Before cluster version 4, a skipped lease is the only record of a takeover. */
-    void addMessage(StoredMessage message) {
-        if (message.seqNum() == 0) {
-            return;
-        }
-        if (lastUnindexedSeqNum != 0 && message.seqNum() - lastUnindexedSeqNum >= VERSION_3_SEQUENCE_LEASE) {
-            addDoubt("a gateway may have sent messages from 34=" + (lastUnindexedSeqNum + 1) + " on without a record");
-        }
-        lastUnindexedSeqNum = message.runIndex() < 0 ? message.seqNum() : 0;
     }
 
     void addPrintedMessage(StoredMessage message) {

@@ -9,6 +9,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.BusinessRejectEncoder;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -40,6 +41,7 @@ class AuditCommandTest {
     private CloseTimes closeTimes = CloseTimes.UNKNOWN;
     private int firstDayNumber;
     private boolean isDropCopy;
+    private long definitionTimeNs = 1;
 
     private record Item(int dayNumber, UnsafeBuffer message) {}
 
@@ -125,12 +127,29 @@ class AuditCommandTest {
     @ValueSource(booleans = {false, true})
     void namesDoubtOnlyForReportsFromBeforeClusterVersion3(boolean isCopy) {
         isDropCopy = isCopy;
+        definitionTimeNs = 0;
         addReport(1, RequestType.CANCEL, '4', "C", "B")
                 .sessionId(isCopy ? 1 : 0)
                 .lastPrice(Receipt.NONE);
 
         assertThat(listMsgTypes(0, "--order-id=1")).containsExactly("8", "8");
-        assertThatThrownBy(() -> listMsgTypes(1, "--order-id=1")).hasMessageContaining("before cluster version 3");
+        assertThatThrownBy(() -> listMsgTypes(1, "--order-id=1")).hasMessageContaining("before cluster version 4");
+    }
+
+    @Test
+    void namesDoubtForRunOfClusterVersion3WithoutSkippedNumbers() {
+        UnsafeBuffer run = addItem(0);
+        new NumberedRunEncoder()
+                .wrapAndApplyHeader(run, 0, new MessageHeaderEncoder())
+                .firstSeqNum(2)
+                .firstReportIndex(1)
+                .reportCount(2)
+                .lastReportIndex(2);
+        assertThat(listMsgTypes(0, "--order-id=1")).containsExactly("8", "8");
+
+        new MessageHeaderEncoder().wrap(run, 0).version(ClusterVersion.V3);
+
+        assertThatThrownBy(() -> listMsgTypes(0, "--order-id=1")).hasMessageContaining("before cluster version 4");
     }
 
     private List<String> listMsgTypes(int dayNumber, String option) {
@@ -208,8 +227,13 @@ class AuditCommandTest {
 
         @Override
         public boolean readDay(ArchiveFile file, SessionIdentities sessions, ItemDecoder.ItemHandler handler) {
-            sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, isDropCopy, false));
-            sessions.addIdentity(1, -1, new SessionIdentity("S2", "VENUE", "F", FixVersion.FIX_4_4, false, false));
+            sessions.addIdentity(
+                    0,
+                    -1,
+                    definitionTimeNs,
+                    new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, isDropCopy, false));
+            sessions.addIdentity(
+                    1, -1, definitionTimeNs, new SessionIdentity("S2", "VENUE", "F", FixVersion.FIX_4_4, false, false));
             items.stream()
                     .filter(item -> item.dayNumber() == file.day().dayNumber())
                     .forEach(item -> handler.onItem(item.message(), /* isOfDay= */ true));

@@ -51,7 +51,7 @@ class AuditRecordTest {
                 .account("account")
                 .attributes("");
         SessionIdentities sessions = new SessionIdentities();
-        sessions.addIdentity(0, -1, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
-        return new AuditRecord(sessions, new FailoverIndex(), 0, new StoredMessage(9, 4, false, buffer));
+        sessions.addIdentity(0, -1, 0, new SessionIdentity("S1", "VENUE", "F", FixVersion.FIX_4_4, false, false));
+        return new AuditRecord(sessions, new DelayIndex(), 0, new StoredMessage(9, 4, false, buffer));
     }
 }

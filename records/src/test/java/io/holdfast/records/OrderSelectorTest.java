@@ -219,7 +219,7 @@ class OrderSelectorTest {
     private UnsafeBuffer addMessage() {
         UnsafeBuffer body = new UnsafeBuffer(new byte[512]);
         trail.add(new AuditRecord(
-                new SessionIdentities(), new FailoverIndex(), 0, new StoredMessage(trail.size(), 0, false, body)));
+                new SessionIdentities(), new DelayIndex(), 0, new StoredMessage(trail.size(), 0, false, body)));
         return body;
     }
 

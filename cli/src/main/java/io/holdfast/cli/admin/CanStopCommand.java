@@ -65,9 +65,7 @@ public final class CanStopCommand extends AdminCommand {
             Membership membership = new Membership(file.config().matchers().size());
             // The followers are compared with the leader's earlier status, which a healthy one has reached by now.
             return checkMatcher(membership, client.queryMatchers(), leader, node)
-                    .or(() -> leader.activeVersion() < ClusterVersion.V3
-                            ? Optional.empty()
-                            : new ClusterArchive(client).findStopObstacle(membership, node));
+                    .or(() -> new ClusterArchive(client).findStopObstacle(membership, node));
         }
         List<String> sessionNames = client.listSessions().stream()
                 .filter(session -> session.isLoggedOn() && node.equals(session.owner()))

@@ -11,7 +11,6 @@ import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
 import java.util.List;
@@ -33,17 +32,6 @@ public final class NodeAdminCommands {
             throw new CommandException(CommandException.REFUSED, "the cluster has a leader; nothing was changed");
         }
         return status;
-    }
-
-    static void requireLossRecording(ClusterStatus status) {
-        for (NodeStatus node : status.nodes()) {
-            if (node.state() != null && node.maxVersion() < ClusterVersion.V3) {
-                throw new CommandException(
-                        CommandException.REFUSED,
-                        node.node() + " supports only cluster version " + node.maxVersion()
-                                + ", which would issue OrderIDs and ExecIDs again; start it on this release first. Nothing was changed");
-            }
-        }
     }
 
     private static List<NodeId> listRecoveringMatchers(ClusterStatus status) {
@@ -214,7 +202,6 @@ public final class NodeAdminCommands {
         }
 
         private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {
-            requireLossRecording(status);
             int reachedMatcherSet = Membership.toSet(status.listReachableNodes());
             return Broadcast.sendToNodes(
                     client,

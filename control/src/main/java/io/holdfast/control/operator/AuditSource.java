@@ -3,6 +3,7 @@ package io.holdfast.control.operator;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.engine.session.TrailAmendments;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -63,6 +64,13 @@ public final class AuditSource {
 
     public Stream<DirectBuffer> listFailoverDelays() {
         return streamItems(Requests::createListFailoverDelays);
+    }
+
+    /** Returns none from a matcher of release 0.3.0, which has none. */
+    public Stream<DirectBuffer> listCommitDelays() {
+        return matcher.maxVersion() < ClusterVersion.V5
+                ? Stream.empty()
+                : streamItems(Requests::createListCommitDelays);
     }
 
     public List<ClosedDayInfoDecoder> listClosedDays() {

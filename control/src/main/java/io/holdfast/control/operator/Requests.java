@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.DrainGatewayEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryEncoder;
 import io.holdfast.protocol.sbe.ListClosedDaysEncoder;
+import io.holdfast.protocol.sbe.ListCommitDelaysEncoder;
 import io.holdfast.protocol.sbe.ListControlsEncoder;
 import io.holdfast.protocol.sbe.ListFailoverDelaysEncoder;
 import io.holdfast.protocol.sbe.ListHistoryEncoder;
@@ -324,6 +325,14 @@ public final class Requests {
 
     static NodeRequest createListFailoverDelays(long cursor) {
         return commandId -> encodeMessage((buffer, header) -> new ListFailoverDelaysEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .limit());
+    }
+
+    static NodeRequest createListCommitDelays(long cursor) {
+        return commandId -> encodeMessage((buffer, header) -> new ListCommitDelaysEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)

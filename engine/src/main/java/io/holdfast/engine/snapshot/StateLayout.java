@@ -81,6 +81,7 @@ public final class StateLayout {
                 matching.supersededBarriers.sessions matching.positions.excessSeqNums matching.clOrdIds.displaced
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "feed.session");
+        addRegions(new Region(1, ClusterVersion.V5), "commit-delays");
         addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers");
     }
 

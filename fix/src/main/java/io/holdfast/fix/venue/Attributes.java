@@ -7,7 +7,6 @@ import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -52,10 +51,10 @@ public final class Attributes {
     }
 
     /** Appends Parties and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
-    void addRegulatoryFields(FixMessage message, BitSet keptTags, int clusterVersion) {
+    void addRegulatoryFields(FixMessage message, BitSet keptTags) {
         lengthLimit = Math.min(
                 routingLength + AttributeFormat.MAX_REGULATORY_LENGTH,
-                AttributeFormat.getMaxLength(clusterVersion) - ENTRY_HEADER_LENGTH);
+                Messages.MAX_ATTRIBUTES_LENGTH - ENTRY_HEADER_LENGTH);
         addEntry(AttributeFormat.SEPARATOR_TAG, 0);
         int emptyLength = length;
         addedTags.clear();
@@ -74,7 +73,7 @@ public final class Attributes {
         if (message.hasField(Tags.NO_PARTY_IDS)) {
             addParties(message);
         }
-        lengthLimit = AttributeFormat.getMaxLength(clusterVersion);
+        lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
         if (omittedTag != Tags.NONE) {
             addEntry(AttributeFormat.TRUNCATION_TAG, 0);
         }
@@ -101,15 +100,27 @@ public final class Attributes {
     }
 
     /** Adds RefTagID(371) if it fits, so that a refusal can name the field at fault. */
-    void addRefTag(int refTag, int clusterVersion) {
+    void addRefTag(int refTag) {
         int digitCount = AsciiEncoding.digitCount(refTag);
-        lengthLimit = AttributeFormat.getMaxLength(clusterVersion);
-        if (length == routingLength && clusterVersion >= ClusterVersion.V3) {
-            // Before the separator, it would replace the order's routing fields in the answer.
-            addEntry(AttributeFormat.SEPARATOR_TAG, 0);
-        }
+        startRefusalFields();
         if (addEntry(Tags.REF_TAG_ID, digitCount)) {
             buffer.putNaturalIntAscii(length - digitCount, refTag);
+        }
+    }
+
+    /** Adds one of the {@link RefusedTerms}, if {@code message} has it and it fits. */
+    void addRefusedTerm(FixMessage message, int tag) {
+        if (message.hasField(tag)) {
+            startRefusalFields();
+            addField(tag, message.getBuffer(), message.getOffset(tag), message.getLength(tag));
+        }
+    }
+
+    private void startRefusalFields() {
+        lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
+        if (length == routingLength) {
+            // Before the separator, they would replace the order's routing fields in the answer.
+            addEntry(AttributeFormat.SEPARATOR_TAG, 0);
         }
     }
 

@@ -61,16 +61,18 @@ public final class RegulatoryFieldWriter {
 
     /** Returns every regulatory field of {@code report} as {@code tag=value}, whatever a FIX version can carry. */
     public static List<String> listFields(ReportDecoder report) {
+        StoredAttributes attributes = wrapAttributes(report);
+        return attributes.isEmpty() ? List.of() : new RegulatoryFieldWriter(attributes).listFields();
+    }
+
+    static StoredAttributes wrapAttributes(ReportDecoder report) {
         report.sbeRewind().skipClOrdId();
         report.skipOrigClOrdId();
         report.skipSymbol();
         report.skipAccount();
-        if (report.attributesLength() == 0) {
-            return List.of();
-        }
         StoredAttributes attributes = new StoredAttributes();
         attributes.wrapField(report.buffer(), report.limit(), report.actingVersion());
-        return new RegulatoryFieldWriter(attributes).listFields();
+        return attributes;
     }
 
     private List<String> listFields() {
@@ -84,7 +86,7 @@ public final class RegulatoryFieldWriter {
                 }
             } else if (attributes.getTag() == AttributeFormat.TRUNCATION_TAG) {
                 fields.add("truncated=Y");
-            } else if (attributes.getTag() != Tags.REF_TAG_ID) {
+            } else if (attributes.getTag() != Tags.REF_TAG_ID && !RefusedTerms.isTermTag(attributes.getTag())) {
                 fields.add(attributes.getTag() + "=" + attributes.value.getString());
             }
         }

@@ -65,8 +65,7 @@ public final class RequestTranslator {
     public boolean isRequest(int msgType, FixVersion version) {
         RequestType requestType = getRequestType(msgType);
         return MarketStatus.isMarketRequest(requestType)
-                ? isVersion3Active()
-                        && (msgType != MsgTypes.SECURITY_DEFINITION_REQUEST || version == FixVersion.FIX_4_2)
+                ? msgType != MsgTypes.SECURITY_DEFINITION_REQUEST || version == FixVersion.FIX_4_2
                 : requestType != RequestType.NONE;
     }
 
@@ -100,12 +99,8 @@ public final class RequestTranslator {
             MutableDirectBuffer buffer,
             int offset) {
         RequestType requestType = getRequestType(message.getMsgType());
-        // Before cluster version 3, an OrderID alone names no order.
-        boolean namesNoOrder = getSecondIdTag(requestType) == Tags.ORIG_CL_ORD_ID
-                && !message.hasField(Tags.ORIG_CL_ORD_ID)
-                && !isVersion3Active();
-        rejectReason = namesNoOrder ? SessionRejectReason.REQUIRED_TAG_MISSING : SessionRejectReason.VALUE_IS_INCORRECT;
-        refTag = namesNoOrder ? Tags.ORIG_CL_ORD_ID : findUnrepresentableTag(message, requestType);
+        rejectReason = SessionRejectReason.VALUE_IS_INCORRECT;
+        refTag = findUnrepresentableTag(message, requestType);
         if (refTag == Tags.NONE) {
             refTag = encodeAttributes(message, requestType);
         }
@@ -126,6 +121,9 @@ public final class RequestTranslator {
                 .receipt(Receipt.NONE)
                 .orderId(parseOrderId(message));
         Reason fault = encodeRequest(message, requestType);
+        if (fault != Reason.NONE && requestType == RequestType.NEW_ORDER && storesRefusedTerms()) {
+            addRefusedTerms(message, fault);
+        }
         // The engine waives the rate limit for a replace that ends its order, and must still see its fault.
         boolean isWaivable = refusal == Reason.THROTTLED && requestType == RequestType.REPLACE;
         encoder.refusal(refusal == Reason.NONE || (isWaivable && fault != Reason.NONE) ? fault : refusal);
@@ -146,10 +144,10 @@ public final class RequestTranslator {
     /** Returns the tag of a routing field that does not fit or of a repeated regulatory one, or {@link Tags#NONE}. */
     private int encodeAttributes(FixMessage message, RequestType requestType) {
         attributes.encodeFields(message);
-        if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType) || !isVersion3Active()) {
+        if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType)) {
             return attributes.getOmittedTag();
         }
-        attributes.addRegulatoryFields(message, regulatoryTags, clusterVersion.getAsInt());
+        attributes.addRegulatoryFields(message, regulatoryTags);
         rejectReason = SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE;
         return attributes.getRepeatedTag();
     }
@@ -186,7 +184,7 @@ public final class RequestTranslator {
         long price = orderType == OrderType.LIMIT ? Math.max(0, message.getPrice(Tags.PRICE)) : 0;
         encoder.orderType(orderType).timeInForce(timeInForce).price(price);
         if (!isSupportedSide(message.getChar(Tags.SIDE))) {
-            return getSideRefusal();
+            return Reason.SIDE_NOT_BUY_OR_SELL;
         }
         if (orderType == OrderType.NONE) {
             return Reason.UNSUPPORTED_ORDER_TYPE;
@@ -198,14 +196,36 @@ public final class RequestTranslator {
         return fault == Reason.NONE && orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : fault;
     }
 
+    /** The export of release 0.3.0 would list them as regulatory fields. */
+    private boolean storesRefusedTerms() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V5;
+    }
+
+    /** Keeps the terms that {@link #encodeOrderTerms} has left out. */
+    private void addRefusedTerms(FixMessage message, Reason fault) {
+        boolean hasNoTerms = fault == Reason.UNSUPPORTED_TIME_IN_FORCE;
+        OrderType orderType = hasNoTerms ? OrderType.NONE : FieldValues.parseOrderType(message.getChar(Tags.ORD_TYPE));
+        if (hasNoTerms) {
+            attributes.addRefusedTerm(message, Tags.TIME_IN_FORCE);
+        }
+        if (orderType == OrderType.NONE) {
+            attributes.addRefusedTerm(message, Tags.ORD_TYPE);
+        }
+        if (orderType != OrderType.LIMIT || message.getPrice(Tags.PRICE) <= 0) {
+            attributes.addRefusedTerm(message, Tags.PRICE);
+        }
+        long quantity = message.getQuantity(Tags.ORDER_QTY);
+        if (quantity <= 0 || quantity > MAX_QUANTITY) {
+            attributes.addRefusedTerm(message, Tags.ORDER_QTY);
+        }
+    }
+
     private Reason checkInstructions(FixMessage message, boolean isFillOrKill) {
         int unsupportedTag = OrderInstructions.findUnsupportedTag(message, isFillOrKill);
         if (unsupportedTag == Tags.NONE) {
-            return attributes.getOmittedTag() != Tags.NONE && clusterVersion.getAsInt() >= ClusterVersion.V4
-                    ? Reason.REGULATORY_FIELDS_LIMIT
-                    : Reason.NONE;
+            return attributes.getOmittedTag() != Tags.NONE ? Reason.REGULATORY_FIELDS_LIMIT : Reason.NONE;
         }
-        attributes.addRefTag(unsupportedTag, clusterVersion.getAsInt());
+        attributes.addRefTag(unsupportedTag);
         return Reason.UNSUPPORTED_INSTRUCTION;
     }
 
@@ -241,7 +261,7 @@ public final class RequestTranslator {
         }
         return !message.hasField(Tags.SIDE) || isSupportedSide(message.getChar(Tags.SIDE))
                 ? checkInstructions(message, false)
-                : getSideRefusal();
+                : Reason.SIDE_NOT_BUY_OR_SELL;
     }
 
     private Reason encodeMarketRequest(FixMessage message, RequestType requestType) {
@@ -285,16 +305,8 @@ public final class RequestTranslator {
     private boolean isSupportedSide(char side) {
         return side == FieldValues.SIDE_BUY
                 || side == FieldValues.SIDE_SELL
-                || ((side == FieldValues.SIDE_SELL_SHORT || side == FieldValues.SIDE_SELL_SHORT_EXEMPT)
-                        && isVersion3Active());
-    }
-
-    private Reason getSideRefusal() {
-        return isVersion3Active() ? Reason.SIDE_NOT_BUY_OR_SELL : Reason.UNSUPPORTED_SIDE;
-    }
-
-    private boolean isVersion3Active() {
-        return clusterVersion.getAsInt() >= ClusterVersion.V3;
+                || side == FieldValues.SIDE_SELL_SHORT
+                || side == FieldValues.SIDE_SELL_SHORT_EXEMPT;
     }
 
     private int findUnrepresentableTag(FixMessage message, RequestType requestType) {

@@ -3,7 +3,6 @@ package io.holdfast.fix.venue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.fix.codec.Frames;
-import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.StandardDictionary;
 import io.holdfast.fix.codec.StandardDictionary.Occurrence;
@@ -73,12 +72,9 @@ class RegulatoryFieldsTest {
     }
 
     @Test
-    void orderWithoutThemIsAsLongAsBeforeAndVersion2KeepsNone() {
-        int plainLength = translate("D", Frames.ORDER);
-        translator = new RequestTranslator(() -> ClusterVersion.V2, List.of());
-        assertThat(translate("D", Frames.ORDER + PARTIES)).isEqualTo(plainLength);
-        assertThat(translator.isRequest(MsgTypes.SECURITY_STATUS_REQUEST, FixVersion.FIX_4_4))
-                .isFalse();
+    void orderWithoutThemHasNoSeparator() {
+        assertThat(translate("D", Frames.ORDER + "526=S|") - translate("D", Frames.ORDER))
+                .isEqualTo(2 * AttributeFormat.ENTRY_HEADER_LENGTH + 1);
     }
 
     @Test
@@ -134,19 +130,6 @@ class RegulatoryFieldsTest {
         assertThat(translate("D", Frames.ORDER + "5001=A|5001=B|")).isEqualTo(RequestTranslator.REJECTED);
         assertThat(translator.getRejectReason()).isEqualTo(SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE);
         assertThat(translator.getRefTag()).isEqualTo(5001);
-    }
-
-    @Test
-    void version3AcceptsRequestBeyondItsLimitWithTheLeadingPartiesAndMarksItAsTruncated() {
-        translator = new RequestTranslator(() -> ClusterVersion.V3, List.of());
-        String party = "448=" + "P".repeat(80);
-        String fields = "526=S|453=90|" + (party + "|").repeat(90);
-        assertThat(echoFields(fields, FixVersion.FIX_4_4)).contains("|526=S|453=2|" + party + "|" + party + "|60=");
-        assertThat(listStoredFields()).containsExactly("526=S", "453=2", party, party, "truncated=Y");
-        assertThat(translate("G", "41=Z|" + Frames.ORDER + fields)).isPositive();
-        assertThat(translate("F", "11=B|41=A|55=S|54=1|453=1|448=" + "P".repeat(300) + "|"))
-                .isPositive();
-        assertThat(listStoredFields()).containsExactly("truncated=Y");
     }
 
     private List<String> listStoredFields() {

@@ -1,7 +1,6 @@
 package io.holdfast.gateway.cancel;
 
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
@@ -50,7 +49,7 @@ final class InputPoller {
         }
         Link link = copyPoller.findGatewayLink(gatewayIndex);
         boolean awaitsGateway = false;
-        if (!poll.isDone && link != null && link.isOpen() && link.getPeerMaxVersion() >= ClusterVersion.V4) {
+        if (!poll.isDone && link != null && link.isOpen()) {
             query.queryId(logonNs)
                     .sessionId(sessionId)
                     .mustDisconnect(Messages.toFlag(nowNs - logonNs >= Deadlines.UNANSWERED_INPUT_TIMEOUT_NS));

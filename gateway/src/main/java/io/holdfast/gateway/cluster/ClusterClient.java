@@ -65,6 +65,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final int recordSlotCount;
     private final FailoverLog failoverLog;
     private final FailoverDelayRecorder delayRecorder;
+    private final CommitDelayRecorder commitDelays;
     private final DurationSampler commitSampler;
     private final BatchInterval batchInterval =
             new BatchInterval(BATCHES_PER_COMMIT, 0, MAX_BATCH_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
@@ -84,7 +85,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private int clientEpoch;
     private int windowBytes;
     private boolean isLimitedToRecords;
-    private int activeVersion;
+    private int activeVersion = ClusterVersion.MIN_SERVED;
     private long sequenceLease;
     private long dayStartNs;
     private long dayEndNs;
@@ -123,6 +124,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
+        commitDelays = new CommitDelayRecorder(clientId);
         delayRecorder = new FailoverDelayRecorder(clientId, environment.getClock(), inFlight);
         commitSampler = new DurationSampler(latencyNs -> {
             metrics.commitLatency.recordDuration(latencyNs);
@@ -216,7 +218,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return dayEndNs <= 0 ? Long.MAX_VALUE : (epochNs >= dayEndNs ? dayEndNs : dayStartNs) + dayShiftNs;
     }
 
-    /** Returns the highest cluster version that a matcher has reported as active. */
+    /** Returns the highest cluster version that a matcher has reported as active, and at least the lowest served one. */
     public int getActiveVersion() {
         return activeVersion;
     }
@@ -317,9 +319,13 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         matchers.setTransmissionStalled(records.isReadStalled(nowNs));
         matchers.sendStatusIfDue(listener.getDirectoryVersion(), inFlight.isEmpty() ? nowNs - lastBatchNs : 0, nowNs);
         int sentCount = transmitRequests();
+        if (commitDelays.isRecordDue(nowNs) && leader != null && inFlight.hasCapacity(Integer.MAX_VALUE, 0)) {
+            DirectBuffer delay = commitDelays.endInterval();
+            submit(delay, 0, delay.capacity());
+        }
         if (delayRecorder.isSettled() && leader != null && inFlight.hasCapacity(Integer.MAX_VALUE, 0)) {
             DirectBuffer delay = delayRecorder.endFailover(followedTerm);
-            if (delay != null && activeVersion >= ClusterVersion.V3) {
+            if (delay != null) {
                 submit(delay, 0, delay.capacity());
             }
         }
@@ -420,8 +426,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             dayEntryIndex = status.appliedIndex();
             if (status.dayStartNs() > 0 && status.dayStartNs() < dayStartNs) {
                 dayShiftNs += dayStartNs - status.dayStartNs();
-            } else if (dayStartNs > 0 && status.dayStartNs() > dayStartNs && activeVersion >= ClusterVersion.V4) {
-                // From that version on, this status precedes the new day's reports.
+            } else if (dayStartNs > 0 && status.dayStartNs() > dayStartNs) {
+                // This status precedes the new day's reports.
                 dayShiftNs = Math.max(dayShiftNs, maxShiftedTimeNs + DAY_START_MARGIN_NS - status.dayStartNs());
             }
             dayStartNs = status.dayStartNs();
@@ -511,15 +517,22 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                     + inFlight.getLastNumber());
             return;
         }
+        long epochNs = environment.getClock().getEpochNanos();
         for (long next = committedNumber + 1; next <= number; next++) {
             if (inFlight.getRecordPosition(next) != 0) {
                 commitRecord(next);
+            } else if (recordsCommitDelays() && inFlight.isOrderRequest(next)) {
+                commitDelays.onCommitted(inFlight.getOrderReceipt(next), epochNs, nowNs);
             }
         }
         inFlight.commitThrough(number);
         hasCommittedInIteration = true;
         commitSampler.onCompletedThrough(number, nowNs);
         lastProgressNs = nowNs;
+    }
+
+    private boolean recordsCommitDelays() {
+        return activeVersion >= ClusterVersion.V5;
     }
 
     private void commitRecord(long number) {

@@ -106,6 +106,10 @@ final class InFlightRequests {
         return Messages.getTemplateId(getBuffer(), getOffset(number)) == OrderRequestEncoder.TEMPLATE_ID;
     }
 
+    long getOrderReceipt(long number) {
+        return getBuffer().getLong(getOffset(number) + HEADER_LENGTH + OrderRequestEncoder.receiptEncodingOffset());
+    }
+
     int getOrderSessionId(long number) {
         return getBuffer().getInt(getOffset(number) + HEADER_LENGTH + OrderRequestEncoder.sessionIdEncodingOffset());
     }

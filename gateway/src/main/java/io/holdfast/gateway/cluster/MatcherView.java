@@ -2,7 +2,6 @@ package io.holdfast.gateway.cluster;
 
 import io.holdfast.platform.DelayEstimator;
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.NodeState;
@@ -127,13 +126,9 @@ final class MatcherView {
         return state == NodeState.LEADER && windowBytes > 0 && isHeard(nowNs);
     }
 
-    /** Tells whether it campaigns and keeps requests meanwhile, which a release before cluster version 3 does not. */
+    /** Tells whether it campaigns and keeps requests meanwhile. */
     boolean isCandidate(long nowNs) {
-        return state == NodeState.CANDIDATE
-                && windowBytes > 0
-                && isHeard(nowNs)
-                && link != null
-                && link.getPeerMaxVersion() >= ClusterVersion.V3;
+        return state == NodeState.CANDIDATE && windowBytes > 0 && isHeard(nowNs) && link != null;
     }
 
     boolean canServeReads(long nowNs) {

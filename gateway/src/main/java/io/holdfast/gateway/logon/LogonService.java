@@ -23,7 +23,6 @@ import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.gateway.session.SessionScheduler;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonEncoder;
@@ -259,7 +258,7 @@ public final class LogonService {
         if (pending.requestNumber != 0) {
             client.abandonRequest(pending.requestNumber);
         }
-        if (pending.step == LogonStep.OPEN && client.getActiveVersion() >= ClusterVersion.V4) {
+        if (pending.step == LogonStep.OPEN) {
             // A transmission that a matcher already has may still commit.
             recordWriter.appendResolution(
                     Objects.requireNonNull(pending.claim).entry().getSessionId(),
@@ -434,14 +433,12 @@ public final class LogonService {
 
     private void submitLogon(PendingLogon pending, PendingLogon.Claim claim) {
         boolean isInvalid = claim.request().problem() != null;
-        // Cluster version 1 ignores the flag, so only a stale time keeps an invalid Logon from taking the session over.
-        boolean mustBeStale = isInvalid && client.getActiveVersion() < ClusterVersion.V2;
         LogonEncoder logon = new LogonEncoder()
                 .wrapAndApplyHeader(request, 0, headerEncoder)
                 .sessionId(claim.entry().getSessionId())
                 .logonId(pending.logonId)
                 .inboundSeqNum(claim.request().seqNum())
-                .sendingTimeNs(mustBeStale ? 0 : claim.request().sendingTimeNs())
+                .sendingTimeNs(claim.request().sendingTimeNs())
                 .nextExpectedSeqNum(claim.request().nextExpectedSeqNum())
                 .invalid(Messages.toFlag(isInvalid))
                 .awaitsHandover(Messages.toFlag(pending.awaitsHandover))

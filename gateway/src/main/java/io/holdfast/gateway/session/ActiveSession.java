@@ -110,7 +110,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         this.scheduler = scheduler;
         entry = logon.entry();
         admission = entry.getAdmission();
-        submitter = this::submitRequest;
+        submitter = client::submit;
         socket = logon.socket();
         grant = logon.grant();
         long nowNs = clock.getNowNs();
@@ -357,7 +357,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (logonGate.isClosed()) {
             // The record of a Heartbeat would complete a reset whose reply may never leave.
             protocol.onMessageSent(nowNs);
-        } else if (client.getActiveVersion() >= ClusterVersion.V4) {
+        } else {
             outbound.recordOutage(client.getLeaderlessNs() >= Deadlines.SLOW_ELECTION_NS
                     || client.getStallNs() >= Deadlines.MIN_OUTAGE_NS);
         }
@@ -370,7 +370,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             protocol.sendDeferredAnswers();
         }
         orders.loadOlderOrders();
-        if (client.getLeaderLink() != null && client.getActiveVersion() >= ClusterVersion.V4) {
+        if (client.getLeaderLink() != null) {
             orders.reloadIfNeeded(outbound.getReportIndex());
         }
         if (!isResending() && keepAlive.repeatMessageIfDue(nowNs)) {
@@ -665,13 +665,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
     }
 
-    private long submitRequest(DirectBuffer buffer, int offset, int length) {
-        DirectBuffer rewritten = orders.rewriteRequest(buffer, offset, length);
-        return rewritten == null
-                ? client.submit(buffer, offset, length)
-                : client.submit(rewritten, 0, rewritten.capacity());
-    }
-
     private byte findPendingStatus(long reportIndex, ReportDecoder report) {
         PendingAmendments amendments = orders.getAmendments();
         if (amendments.isEmpty() || report.sessionId() != entry.getSessionId()) {
@@ -731,7 +724,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return true;
         }
         suspension.pollSuspension(clock.getNowNs());
-        if (entry.getDefinition().limits().maxOrdersPerSecond() > 0 && client.getActiveVersion() >= ClusterVersion.V4) {
+        if (entry.getDefinition().limits().maxOrdersPerSecond() > 0) {
             outbound.appendOrderRateState(clock.getEpochNs() - admission.getOrderRefillNs(clock.getNowNs()));
         }
         outbound.appendClosingRecord(

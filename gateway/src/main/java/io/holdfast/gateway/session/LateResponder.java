@@ -82,7 +82,7 @@ final class LateResponder {
         }
         RequestQueue queue = flow.getQueue();
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && canRespond(output); count++) {
-            wrapHead(queue, orders);
+            wrapHead(queue);
             long backlogBytes = records.getUncommittedBytes();
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 orders.trackAmbiguity(request, /* isTransmitted= */ true, outbound.getNextSeqNum());
@@ -136,7 +136,7 @@ final class LateResponder {
 
     private int encodeLateReject(boolean isTransmitted) {
         metrics.unavailableRejects.increment();
-        BusinessRejectReason reason = isTransmitted && changesSubscription() && isVersion4Active()
+        BusinessRejectReason reason = isTransmitted && changesSubscription()
                 ? BusinessRejectReason.OUTCOME_UNKNOWN
                 : BusinessRejectReason.CLUSTER_UNAVAILABLE;
         return rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
@@ -145,7 +145,7 @@ final class LateResponder {
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
     void removeCommitted(OrderFlow flow, ReportedOrders orders) {
         while (!flow.isEmpty() && flow.isHeadCommitted()) {
-            wrapHead(flow.getQueue(), orders);
+            wrapHead(flow.getQueue());
             removeUnreportedHead(flow, orders);
         }
         flow.removeMassQueries();
@@ -163,12 +163,8 @@ final class LateResponder {
         flow.removeHead();
     }
 
-    private void wrapHead(RequestQueue queue, ReportedOrders orders) {
+    private void wrapHead(RequestQueue queue) {
         requestBytes.wrap(queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
-        UnsafeBuffer rewritten = orders.rewriteRequest(requestBytes, 0, requestBytes.capacity());
-        if (rewritten != null) {
-            requestBytes.wrap(rewritten);
-        }
         request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
     }
 
@@ -232,24 +228,13 @@ final class LateResponder {
         return client.getActiveVersion() >= ClusterVersion.V5;
     }
 
-    private boolean isVersion4Active() {
-        return client.getActiveVersion() >= ClusterVersion.V4;
-    }
-
     /** Tells the matchers where the request's ClOrdID leads. It precedes the reject's record, so it is durable before the reject. */
     private void holdRefusal(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
         orders.trackAmbiguity(request, /* isTransmitted= */ false, outbound.getNextSeqNum());
         boolean isInUse = !orderTracker.trackRefusedRequest(
                 orders.getCache(), request, doesRefusalUseUpClOrdId(), clock.getNowNs());
-        if (isInUse && !isVersion4Active()) {
-            return;
-        }
         orders.onRefusalHeld(
                 outbound.getNextSeqNum(), isInUse || orderTracker.hasMissingClOrdId(orders.getCache(), request));
-        if (client.getActiveVersion() < ClusterVersion.V3) {
-            orders.addRefusedReplace(request.sbeRewind().clOrdId(), request.origClOrdId());
-            return;
-        }
         requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), isInUse, outbound);
         if (isConnected) {

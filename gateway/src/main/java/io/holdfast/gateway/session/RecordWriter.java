@@ -31,7 +31,7 @@ public final class RecordWriter {
         appendRecord();
     }
 
-    /** Requires cluster version 4. Like any record, it is journaled if its commit is late. */
+    /** Like any record, it is journaled if its commit is late. */
     public void appendResolution(int sessionId, long logonId, LogonResolution resolution) {
         int length = new ResolveLogonEncoder()
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)

@@ -3,14 +3,11 @@ package io.holdfast.gateway.session;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
-import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
 import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.PendingAmendments;
-import io.holdfast.gateway.order.RefusedReplaces;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
@@ -23,7 +20,6 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A session's orders as its broker knows them: those of earlier connections, and those reported since. */
@@ -40,11 +36,7 @@ final class ReportedOrders implements Fetch {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private FetchOwner session;
     private final OrderCache cache;
-    private final ByteBudget refusalBudget;
     private final PendingAmendments amendments;
-
-    /** Null until a replace is refused, so that the order path reads one field. */
-    private @Nullable RefusedReplaces refusedReplaces;
 
     private @Nullable OrderLookup lookup;
     private long lookupSeqNum;
@@ -90,15 +82,13 @@ final class ReportedOrders implements Fetch {
             OrderTracker orderTracker,
             FetchOwner session,
             OrderCache cache,
-            PendingAmendments amendments,
-            ByteBudget refusalBudget) {
+            PendingAmendments amendments) {
         this.clock = clock;
         this.fetches = fetches;
         this.orderTracker = orderTracker;
         this.session = session;
         this.cache = cache;
         this.amendments = amendments;
-        this.refusalBudget = refusalBudget;
     }
 
     /** Passes preloaded orders to the session's connection. */
@@ -144,7 +134,7 @@ final class ReportedOrders implements Fetch {
         needsReload = true;
     }
 
-    /** Adds the ClOrdIDs that the cache lacks. Requires a leader, and cluster version 4. */
+    /** Adds the ClOrdIDs that the cache lacks. Requires a leader. */
     void reloadIfNeeded(long sentReportIndex) {
         cache.getAmbiguousKeys().onReportsSent(sentReportIndex);
         // After a missed close, the cache has dated the refusals without an order by the wrong day.
@@ -222,8 +212,7 @@ final class ReportedOrders implements Fetch {
     }
 
     boolean mayLeadToOpenOrder(long key) {
-        return orderTracker.isOrderOpen(cache, refusedReplaces == null ? key : refusedReplaces.resolveKey(key))
-                || cache.getAmbiguousKeys().containsKey(key);
+        return orderTracker.isOrderOpen(cache, key) || cache.getAmbiguousKeys().containsKey(key);
     }
 
     OrderCache getCache() {
@@ -234,27 +223,9 @@ final class ReportedOrders implements Fetch {
         return amendments;
     }
 
-    /** Makes later requests that name {@code clOrdId} name {@code origClOrdId}. */
-    void addRefusedReplace(String clOrdId, String origClOrdId) {
-        if (refusedReplaces == null) {
-            refusedReplaces = new RefusedReplaces(cache, refusalBudget);
-        }
-        refusedReplaces.addReplace(clOrdId, origClOrdId);
-    }
-
-    /** See {@link RefusedReplaces#rewriteRequest}. */
-    @Nullable
-    UnsafeBuffer rewriteRequest(DirectBuffer buffer, int offset, int length) {
-        return refusedReplaces == null ? null : refusedReplaces.rewriteRequest(buffer, offset, length);
-    }
-
     void releaseOrders() {
         cache.releaseOrders();
         amendments.releaseBudget();
-        if (refusedReplaces != null) {
-            refusedReplaces.releaseBudget();
-            refusedReplaces = null;
-        }
     }
 
     boolean hasPagesToLoad() {
@@ -332,7 +303,7 @@ final class ReportedOrders implements Fetch {
         }
         isReloading &= hasOlderOrders;
 
-        lacksFinishedOrders |= reply.lacksClOrdIds() == Flag.TRUE || reply.actingVersion() < ClusterVersion.V3;
+        lacksFinishedOrders |= reply.lacksClOrdIds() == Flag.TRUE;
         needsReload |= lacksFinishedOrders;
         loadOlderOrders();
         session.onOpenOrdersLoaded();

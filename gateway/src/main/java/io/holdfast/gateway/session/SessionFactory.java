@@ -26,7 +26,6 @@ import java.util.function.LongSupplier;
 /** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
 public final class SessionFactory {
     private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
-    private static final long MAX_TOTAL_REFUSED_REPLACE_BYTES = 8 * 1024 * 1024;
     private static final long MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
 
     /** Stock engines disconnect after 2.4 intervals without input. */
@@ -45,7 +44,6 @@ public final class SessionFactory {
     private final LateResponder lateResponder;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
-    private final ByteBudget totalRefusedReplaces = new ByteBudget(MAX_TOTAL_REFUSED_REPLACE_BYTES);
     private final OrderTracker orderTracker;
     private final Preloader preloader;
     private final RequestTranslator translator;
@@ -134,8 +132,7 @@ public final class SessionFactory {
                 orderTracker,
                 session,
                 new OrderCache(orderTable, () -> directory.countFirmOrders(sessionId)),
-                new PendingAmendments(bufferBudget),
-                totalRefusedReplaces);
+                new PendingAmendments(bufferBudget));
     }
 
     MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {

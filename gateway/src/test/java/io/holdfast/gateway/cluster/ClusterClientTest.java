@@ -6,6 +6,7 @@ import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.fixture.ScriptedMatcher;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
@@ -14,6 +15,8 @@ import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.SubscribeDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterClientTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -41,6 +44,27 @@ class ClusterClientTest {
         assertThat(newLeader.listMessages(SubscribeDecoder::new))
                 .extracting(SubscribeDecoder::nextReportIndex)
                 .containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 70, 0", "5, 10, 0", "5, 70, 1"})
+    void recordsOnlySlowCommitsAndOnlyFromVersion5(int clusterVersion, int delayMs, int expectedRecordCount) {
+        firstLeader.sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(clusterVersion));
+        fixture.runFor(20);
+        for (String clOrdId : List.of("A", "B")) {
+            firstLeader.setCommitsOnReceipt(false);
+            broker.sendOrder(clOrdId);
+            fixture.runFor(delayMs);
+            firstLeader.commitReceived();
+            firstLeader.setState(NodeState.LEADER, 1);
+            firstLeader.setCommitsOnReceipt(true);
+            fixture.runFor(10);
+        }
+        fixture.runFor(600);
+
+        assertThat(fixture.log.listRequests(CommitDelayDecoder::new))
+                .hasSize(expectedRecordCount)
+                .allSatisfy(delay -> assertThat(delay.maxDelayNs() / 1_000_000).isBetween(delayMs - 5L, delayMs + 10L));
     }
 
     @Test

@@ -149,7 +149,7 @@ class JournalFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, C1 C2 C3", "8, C1 C2 C3", "21, C1 C2 C3", "4101, C1 C2 C3", "4200, C2 C3"})
+    @CsvSource({"0, C1 C2 C3", "8, C1 C2 C3", "21, C1 C2 C3", "4101, C1 C2 C3", "4200, C1 C2 C3", "4300, C2 C3"})
     void commitsTheHeldCancelsBehindDamageAndKeepsTheFile(int damagedOffset, String expectedCancels) {
         holdCancels(fixture.logOn(0));
         long fileSize = disk.getFileSize(JournalFile.PATH);

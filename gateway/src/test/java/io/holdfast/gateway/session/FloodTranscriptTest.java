@@ -7,9 +7,7 @@ import io.holdfast.config.SessionLimits;
 import io.holdfast.gateway.fixture.BrokerConnection;
 import io.holdfast.gateway.fixture.GatewayFixture;
 import io.holdfast.gateway.metrics.GatewayMetrics;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
-import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
@@ -55,7 +53,6 @@ class FloodTranscriptTest {
                 session.selfTradePolicy(),
                 new SessionLimits(0, 1, 0, 0, 0),
                 session.statusMessages())));
-        limited.getLeader().sendMessage(new MatcherStatusEncoder(), status -> status.activeVersion(ClusterVersion.V3));
         BrokerConnection broker = logOnWithOrder(limited);
 
         for (int index = 1; index <= 4; index++) {

@@ -236,7 +236,7 @@ class LateResponderTest {
         broker.sendCancel("held", "Y22");
         broker.expectMessage("35=j|379=Y1");
         broker.expectMessage("35=j|379=Y22");
-        broker.expectMessage("150=6|11=held|41=X|37=1|14=30|151=70");
+        broker.expectMessage("150=6|11=held|41=Y22|37=1|14=30|151=70");
 
         endOutage();
         broker.sendCancel("later", "Y1");
@@ -246,7 +246,8 @@ class LateResponderTest {
 
         assertThat(listLaterRequests())
                 .extracting(request -> request.clOrdId() + ":" + request.origClOrdId() + ":" + request.symbol())
-                .containsExactly("later:X:SYM0", "Y1::SYM0", "reused:Y1:SYM0", "held:X:SYM0");
+                .containsExactly(
+                        "later:Y1:SYM0", "Y1::SYM0", "reused:Y1:SYM0", "Y1:X:SYM0", "Y22:Y1:SYM0", "held:Y22:SYM0");
     }
 
     @Test

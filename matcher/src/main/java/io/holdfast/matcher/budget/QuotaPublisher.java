@@ -67,7 +67,7 @@ final class QuotaPublisher {
 
     /** Ends the answers that the sessions requested before their restriction. Those that do not fit follow at the next call. */
     void refuseStatusJobs(BitSet restrictedSessions) {
-        if (engine.getActiveVersion() < ClusterVersion.V4 || !proposer.isSettled(refusalEntryNumber)) {
+        if (!proposer.isSettled(refusalEntryNumber)) {
             return;
         }
         restrictedSessions.stream().filter(engine.getSessions()::hasStatusJobs).forEach(sessionId -> {

@@ -6,7 +6,6 @@ import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmSpreadEncoder;
 import io.holdfast.protocol.sbe.LateRefusalAppliedEncoder;
@@ -124,7 +123,7 @@ public final class GatewayOutput implements Agent {
     /** Every replica tells the gateway, whose last reload therefore finds the ClOrdID on any of them. */
     public void onLateRefusal(int sessionId) {
         GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
-        if (owner != null && replica.isServing() && engine.getActiveVersion() >= ClusterVersion.V4) {
+        if (owner != null && replica.isServing()) {
             LateRefusalAppliedEncoder message = new LateRefusalAppliedEncoder()
                     .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .sessionId(sessionId);
@@ -239,7 +238,7 @@ public final class GatewayOutput implements Agent {
     }
 
     private void broadcastSpread(int sessionId, int spreadPercent) {
-        if (replica.isLeader() && engine.getActiveVersion() >= ClusterVersion.V3) {
+        if (replica.isLeader()) {
             spread.sessionId(sessionId).spreadPercent(spreadPercent);
             broadcastMessage(spread.buffer(), 0, spread.limit());
         }

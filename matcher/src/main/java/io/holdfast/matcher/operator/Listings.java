@@ -1,8 +1,8 @@
 package io.holdfast.matcher.operator;
 
 import io.holdfast.admin.OperatorReplies;
+import io.holdfast.engine.DelayRecords;
 import io.holdfast.engine.Engine;
-import io.holdfast.engine.FailoverDelays;
 import io.holdfast.engine.ReportConsumer;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.platform.link.Link;
@@ -68,8 +68,7 @@ final class Listings {
                 index -> engine.getVenue().encodeControl(index, item, 0));
     }
 
-    void listFailoverDelays(Link link, long commandId, long cursor) {
-        FailoverDelays delays = engine.getVenue().getFailoverDelays();
+    void listDelays(DelayRecords delays, Link link, long commandId, long cursor) {
         listDefinitions(link, commandId, cursor, delays.getCount(), index -> delays.encodeDelay(index, item));
     }
 

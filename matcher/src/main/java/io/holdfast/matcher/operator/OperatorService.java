@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
+import io.holdfast.protocol.sbe.ListCommitDelaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
@@ -38,12 +39,10 @@ import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
-import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
 import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
 import io.holdfast.protocol.sbe.TransferLeadershipDecoder;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /** Checks and dispatches the messages from operators. An operator's link may always wait, so it has no queue. */
@@ -66,6 +65,7 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ConfirmBackupDamageDecoder.class)
             .allowMessage(ReadArchivedSessionsDecoder.class)
             .allowMessage(ListFailoverDelaysDecoder.class)
+            .allowMessage(ListCommitDelaysDecoder.class)
             .allowMessage(ReadArchiveBlockDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
             .allowMessage(CheckDefinitionsDecoder.class)
@@ -100,7 +100,6 @@ public final class OperatorService implements LinkHandler {
     private final Listings staleListings;
     private final ArchiveRequests archiveRequests;
     private final BackupRequests backupRequests;
-    private IntConsumer retirementListener = _ -> {};
     private boolean hasReceivedSweepCommand;
 
     public OperatorService(
@@ -123,11 +122,6 @@ public final class OperatorService implements LinkHandler {
         archiveRequests = new ArchiveRequests(archive);
         status.addRecoveryCondition(archive::isFetchingDays);
         backupRequests = new BackupRequests(environment, engine, replica, log);
-    }
-
-    /** {@code listener} gets each gateway whose retirement was refused because the cluster version is too low. */
-    public void setRetirementListener(IntConsumer listener) {
-        retirementListener = listener;
     }
 
     @Override
@@ -160,10 +154,17 @@ public final class OperatorService implements LinkHandler {
                                 .allowsStale())
                         .listSessions(link, listSessions.commandId(), listSessions.cursor());
             case ListFailoverDelaysDecoder.TEMPLATE_ID ->
-                staleListings.listFailoverDelays(
+                staleListings.listDelays(
+                        engine.getVenue().getFailoverDelays(),
                         link,
                         listDelays.wrapAndApplyHeader(buffer, offset, header).commandId(),
                         listDelays.cursor());
+            case ListCommitDelaysDecoder.TEMPLATE_ID -> {
+                ListCommitDelaysDecoder request =
+                        new ListCommitDelaysDecoder().wrapAndApplyHeader(buffer, offset, header);
+                staleListings.listDelays(
+                        engine.getVenue().getCommitDelays(), link, request.commandId(), request.cursor());
+            }
             case ListInstrumentsDecoder.TEMPLATE_ID ->
                 listings.listInstruments(
                         link,
@@ -276,7 +277,6 @@ public final class OperatorService implements LinkHandler {
         }
         if (replica.isLeader() && MessageValidator.getRequiredVersion(buffer, offset) > engine.getActiveVersion()) {
             // A matcher of an earlier release would stop at it.
-            reportRetirement(buffer);
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return true;
         }
@@ -309,16 +309,5 @@ public final class OperatorService implements LinkHandler {
                 Messages.getSchemaVersion(buffer, payloadOffset) < engine.getActiveVersion();
             default -> false;
         };
-    }
-
-    private void reportRetirement(DirectBuffer buffer) {
-        int payloadOffset = operatorCommand.limit() + OperatorCommandDecoder.payloadHeaderLength();
-        if (Messages.getTemplateId(buffer, payloadOffset) == SetGatewayMembershipDecoder.TEMPLATE_ID) {
-            SetGatewayMembershipDecoder command =
-                    new SetGatewayMembershipDecoder().wrapAndApplyHeader(buffer, payloadOffset, header);
-            if (command.retiredRaw() == Flag.TRUE.value()) {
-                retirementListener.accept(command.clientId());
-            }
-        }
     }
 }

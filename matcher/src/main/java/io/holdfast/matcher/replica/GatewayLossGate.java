@@ -2,7 +2,6 @@ package io.holdfast.matcher.replica;
 
 import io.holdfast.engine.Engine;
 import io.holdfast.platform.Clock;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
 import java.time.Duration;
@@ -95,9 +94,7 @@ public final class GatewayLossGate {
     }
 
     private boolean canLimitToRecords() {
-        return !replica.isLeader()
-                || (engine.getActiveVersion() >= ClusterVersion.V4
-                        && engine.getSessions().countLoggedOnSessions() > 0);
+        return !replica.isLeader() || engine.getSessions().countLoggedOnSessions() > 0;
     }
 
     private boolean mayHaveOverdueOrders(int clientId) {
@@ -106,8 +103,7 @@ public final class GatewayLossGate {
         }
         // A candidate keeps requests too, and may not have applied every Logon yet.
         return !replica.isLeader()
-                || (engine.getActiveVersion() >= ClusterVersion.V4
-                        && liveness.getSilenceNs(clientId) < timeoutNs + COMMIT_TIMEOUT_NS
+                || (liveness.getSilenceNs(clientId) < timeoutNs + COMMIT_TIMEOUT_NS
                         && engine.getSessions().servesCancelOnDisconnect(clientId));
     }
 }

@@ -20,9 +20,11 @@ import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import io.holdfast.testbed.ActiveLoad;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -182,6 +184,73 @@ class RecordsTest {
                 .isBetween(startTime, Instant.now());
         assertThat(lines.get(3)).contains("|orig_cl_ord_id=A|symbol=OWN|side=1|price=6|order_quantity=30|");
         assertThat(lines.get(4)).contains("|resubmitted=true|failover_term=");
+    }
+
+    @Test
+    void exportsTheTermsThatARefusedOrderWasSentWith() {
+        List<String> sentTerms = List.of(
+                "38=5|40=2|44=99|59=6|432=20990115",
+                "38=5|40=4|44=7|99=8|59=1",
+                "38=5|40=3|99=8",
+                "38=2.5|40=2|44=-1",
+                "38=99999999999999999999|40=2|44=0.0000000001");
+        String symbol = cluster.allocateSymbol();
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            for (String terms : sentTerms) {
+                broker.expectResponse(
+                        "35=D|11=%s|55=%s|54=1|60=20270101-00:00:00|526=S|%s"
+                                .formatted(UUID.randomUUID(), symbol, terms),
+                        "150=8");
+            }
+        }
+        runCommand(cluster, "close-day").assertExitCode(0);
+
+        String date = listDays().get(0).get("date").asText();
+        assertThat(runCommand(cluster, "export", "orders", "--date", date, "--format", "jsonl")
+                        .parseJsonLines())
+                .map(row -> Stream.of("order_type", "time_in_force", "price", "order_quantity", "regulatory_fields")
+                        .map(column -> row.get(column).asText())
+                        .collect(Collectors.joining(" ")))
+                .containsExactly(
+                        "40=2 59=6 99 5 526=S",
+                        "40=4 good_till_cancel 7 5 526=S",
+                        "40=3 day null 5 526=S",
+                        "limit day -1 2.5 526=S",
+                        "limit day 0.0000000001 99999999999999999999 526=S");
+        assertThat(runCommand(cluster, "export", "orders", "--date", date)
+                        .assertExitCode(0)
+                        .replace("\"", ""))
+                .contains(",40=2,59=6,99,5,", ",40=3,day,,5,");
+    }
+
+    @Test
+    void explainsTheWaitForACommitAlsoFromTheArchive() {
+        TestSession session = cluster.addSession();
+        String symbol = cluster.allocateSymbol();
+        List<NodeId> matchers = cluster.getNodes().getConfig().listNodes(NodeId.Kind.MATCHER);
+        Instant resumeTime;
+        try (FixClient broker = new FixClient(session)) {
+            broker.logOn(cluster.getFixAddress(0));
+            matchers.forEach(cluster.getNodes()::pauseNode);
+            broker.sendMessage(formatBuy("SLOW", symbol, 1, "1"));
+            Polling.sleepFor(Duration.ofMillis(200));
+            resumeTime = Instant.now();
+            matchers.forEach(cluster.getNodes()::resumeNode);
+            TestCluster.waitUntil(
+                    "the delay is recorded",
+                    () -> runCommand(cluster, "audit", session.senderCompId(), "--explain")
+                            .output()
+                            .contains("|latest_commit_time="));
+        }
+        runCommand(cluster, "close-day").assertExitCode(0);
+
+        String date = listDays().get(0).get("date").asText();
+        assertThat(runCommand(cluster, "audit", session.senderCompId(), "--date", date, "--json")
+                        .parseJsonLines())
+                .filteredOn(row -> row.has("received_time"))
+                .map(row -> Instant.parse(row.get("latest_commit_time").asText()))
+                .isNotEmpty()
+                .allSatisfy(time -> assertThat(time).isBetween(resumeTime, Instant.now()));
     }
 
     @Test

@@ -4,7 +4,10 @@ import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.holdfast.config.file.BrokersFile;
+import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.node.local.Launcher;
 import io.holdfast.node.local.LocalCluster;
@@ -70,7 +73,9 @@ class ReleasedDataTest {
                 "fbf729a-crash.zip",
                 "fbf729a-limits.zip",
                 "0fc5799f-clean.zip",
-                "0fc5799f-crash.zip"
+                "0fc5799f-crash.zip",
+                "11ad1b87-clean.zip",
+                "11ad1b87-crash.zip"
             })
     void resendsSameBodiesKeepsOrdersAndContinuesTrading(String archiveName) throws IOException {
         extractArchive(archiveName);
@@ -100,7 +105,8 @@ class ReleasedDataTest {
                         .filter(leader -> leader.activeVersion() == ClusterVersion.LATEST)
                         .isPresent());
         checkEachSymbolHasOneBook(brokers.get("F001S01"), brokers.get("F002S01"));
-        checkExport();
+        checkExport(archiveName);
+        checkAudit(archiveName);
         for (NodeId node : nodes.getConfig().listNodes()) {
             assertThat(nodes.getLogFile(node)).content().doesNotContain("ERROR", "Downloading the snapshot");
         }
@@ -127,9 +133,10 @@ class ReleasedDataTest {
                 .assertFields("150=4|41=GTC-LOWER5");
     }
 
-    @Test
-    void restoresBackupAndExportsArchiveOfFormatVersion1() throws IOException {
-        extractArchive("0fc5799f-clean.zip");
+    @ParameterizedTest
+    @ValueSource(strings = {"0fc5799f-clean.zip", "11ad1b87-clean.zip"})
+    void restoresBackupAndExportsArchive(String archiveName) throws IOException {
+        extractArchive(archiveName);
         nodes = new LocalCluster(directory);
         String backup = directory.resolve("backup").toString();
         CommandRun.runProcess(Launcher.createProcess(List.of("verify-backup", backup)))
@@ -156,7 +163,6 @@ class ReleasedDataTest {
                 BrokersFile.readBrokers(directory.resolve("brokers.csv")).getFirst()));
         brokers.put("F001S01", broker);
         broker.logOnWithReset(nodes.getConfig().gateways().getFirst().getFixAddress());
-        skipReports(broker);
         checkOrderStates(broker);
         checkRecordedExports();
         checkRecordedExports("--archive", backup + "/archive");
@@ -171,8 +177,18 @@ class ReleasedDataTest {
             CommandRun recorded = new CommandRun(0, Files.readString(directory.resolve("expected/" + kind + ".jsonl")));
             assertThat(CommandRun.runCommand(nodes, arguments).parseJsonLines())
                     .isNotEmpty()
-                    .containsExactlyElementsOf(recorded.parseJsonLines());
+                    .containsExactlyElementsOf(recorded.parseJsonLines().stream()
+                            .map(row -> clearUnsentTerms((ObjectNode) row))
+                            .toList());
         }
+    }
+
+    /** Those releases exported the zero value of a term that a report does not have. */
+    private static JsonNode clearUnsentTerms(ObjectNode row) {
+        if (row.get("order_type").asText().equals("none")) {
+            row.putNull(row.get("reason").asText().equals("unsupported_order_type") ? "price" : "time_in_force");
+        }
+        return row;
     }
 
     /** The orders at the limits include those of instruments that 0fc5799f has lost or duplicated. */
@@ -210,7 +226,13 @@ class ReleasedDataTest {
         broker.sendMessage("35=2|7=1|16=" + logonSeqNum);
         Map<Long, Map<Integer, String>> contentBySeqNum = new TreeMap<>();
         for (long seqNum = 1; seqNum <= logonSeqNum; ) {
-            ReceivedMessage message = broker.expectMessage("43=Y|34=" + seqNum);
+            // After a gateway's crash, the reports without a committed number follow the Logon under new numbers.
+            ReceivedMessage message = Stream.generate(
+                            () -> broker.receiveMessage().orElseThrow())
+                    .filter(next -> next.getSeqNum() <= logonSeqNum || !next.hasFields("97=Y"))
+                    .findFirst()
+                    .orElseThrow();
+            message.assertFields("43=Y|34=" + seqNum);
             contentBySeqNum.put(seqNum, message.getContent());
             execIds.add(message.getValue(17));
             if (!message.getValue(32).isEmpty()) {
@@ -227,22 +249,15 @@ class ReleasedDataTest {
     }
 
     /** Every fill of the days that the earlier release has retained is in the export of one date. */
-    private void checkExport() throws IOException {
+    private void checkExport(String archiveName) throws IOException {
         String firstRetainedExecId = ReceivedMessage.parseMessage(
                         readExpectedLines(brokers.get("F001S01"), "resend").getFirst())
                 .getValue(17);
 
         CommandRun.runCommand(nodes, "close-day").assertExitCode(0);
-        List<String> exportedExecIds = CommandRun.runCommand(nodes, "archive", "list", "--json")
-                .parseJsonLines()
-                .getFirst()
-                .findValuesAsText("date")
-                .stream()
-                .distinct()
-                .flatMap(
-                        date -> CommandRun.runCommand(nodes, "export", "trades", "--date", date, "--format", "jsonl")
-                                .parseJsonLines()
-                                .stream())
+        boolean isImported = archiveName.startsWith("e4be452") || archiveName.startsWith("fbf729a");
+        List<String> exportedExecIds = listDates().stream()
+                .flatMap(date -> exportTrades(date, isImported).stream())
                 .map(row -> row.get("exec_id").asText())
                 .toList();
 
@@ -252,8 +267,51 @@ class ReleasedDataTest {
         assertThat(exportedExecIds).doesNotHaveDuplicates().containsAll(fillExecIds);
     }
 
+    /** The command must fail, after its rows, if they include one of a cluster version below 3. */
+    private List<JsonNode> exportTrades(String date, boolean isImported) {
+        CommandRun export = CommandRun.runCommand(nodes, "export", "trades", "--date", date, "--format", "jsonl");
+        List<JsonNode> rows =
+                new CommandRun(0, export.output().replaceAll("(?m)^holdfast: .*\\n", "")).parseJsonLines();
+        if (isImported
+                && rows.stream()
+                        .anyMatch(row -> fillExecIds.contains(row.get("exec_id").asText()))) {
+            assertThat(export.assertExitCode(CommandException.FAILED)).contains("before cluster version 3");
+        } else {
+            export.assertExitCode(0);
+        }
+        return rows;
+    }
+
+    private void checkAudit(String archiveName) {
+        for (CommandRun audit : List.of(
+                CommandRun.runCommand(nodes, "audit", "F002S02"),
+                CommandRun.runCommand(
+                        nodes, "audit", "F002S02", "--date", listDates().getFirst()))) {
+            assertThat(audit.output()).contains("|150=0|");
+            if (archiveName.startsWith("11ad1b87")) {
+                assertThat(audit.output()).doesNotContain("before cluster version");
+            } else {
+                assertThat(audit.assertExitCode(CommandException.FAILED)).contains("before cluster version 4");
+            }
+        }
+    }
+
+    private List<String> listDates() {
+        return CommandRun.runCommand(nodes, "archive", "list", "--json")
+                .parseJsonLines()
+                .getFirst()
+                .findValuesAsText("date")
+                .stream()
+                .distinct()
+                .toList();
+    }
+
     private void checkOrderStates(FixClient broker) throws IOException {
-        for (String line : readExpectedLines(broker, "status")) {
+        List<String> expectedLines = readExpectedLines(broker, "status");
+        if (!expectedLines.isEmpty()) {
+            skipReports(broker);
+        }
+        for (String line : expectedLines) {
             ReceivedMessage expected = ReceivedMessage.parseMessage(line);
             String request = "35=H|11=%s|55=%s|54=%s"
                     .formatted(expected.getValue(11), expected.getValue(55), expected.getValue(54));
