@@ -48,6 +48,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
@@ -69,6 +70,7 @@ final class EngineAgent implements Agent {
     private final LogProxy log;
     private final Proposer proposer;
     private final GatewayLiveness liveness;
+    private final LongSupplier inputPollTime;
     private final GatewayLossGate lossGate;
     private final ChecksumGuard checksumGuard;
     private final RecordExchange recordExchange;
@@ -91,6 +93,7 @@ final class EngineAgent implements Agent {
     /** What this loop reaches on the others. {@code replicaDecorator} is that of {@link LogFactory#decorateReplica}. */
     record Connections(
             Environment ioLoop,
+            LongSupplier inputPollTime,
             Environment consensusLoop,
             UnaryOperator<StateMachine> replicaDecorator,
             NodeControl.AddressBook addressBook,
@@ -110,6 +113,7 @@ final class EngineAgent implements Agent {
         this.environment = environment;
         nodeId = NodeId.ofMatcher(index);
         stateListener = connections.stateListener();
+        inputPollTime = connections.inputPollTime();
         int matcherCount = config.matchers().size();
         int gatewayCount = config.gateways().size();
         PeerVersions peerVersions = new PeerVersions(config);
@@ -260,7 +264,7 @@ final class EngineAgent implements Agent {
     /** The steps are in the order of an order's path, so that nothing else delays it. */
     @Override
     public int doWork(long nowNs) {
-        liveness.advanceClock(nowNs);
+        liveness.advanceClock(inputPollTime.getAsLong(), nowNs);
         lossGate.pollTimer(heldCopies.hasLeader(), heldCopies.isCommittingCopies(), nowNs);
         gatewayOutput.setMaxWindowBytes(lossGate.getMaxWindowBytes());
         incidents.pollStatus(log.getStatus(), nowNs);

@@ -37,6 +37,9 @@ public final class MatcherNode implements Agent {
     /** What a gateway may send beyond its window: its sequence records and one more batch. */
     private static final int MAX_BYTES_BEYOND_WINDOW = 768 * 1024;
 
+    /** A write in every iteration would move the cache line of {@link #inputPollNs} between two spinning cores. */
+    private static final long INPUT_POLL_RESOLUTION_NS = 1_000_000;
+
     private final Metrics metrics = new Metrics();
     private final Environment engineLoop;
     private final Environment consensusLoop;
@@ -48,6 +51,9 @@ public final class MatcherNode implements Agent {
     private final LinkTransport transport;
     private final ReplicatedLog log;
     private final ConsensusAgent consensus;
+
+    /** When the gateways' I/O loop last ran. */
+    private volatile long inputPollNs;
 
     /** Creates a matcher that takes nothing from the real machine's size. */
     public MatcherNode(
@@ -64,6 +70,7 @@ public final class MatcherNode implements Agent {
             long hostMemoryBytes,
             boolean sharesFollowerThread) {
         engineLoop = environment;
+        inputPollNs = environment.getClock().getNanoTime();
         ChildLoop ioChild = createLoop("gateway-io", options);
         ChildLoop consensusChild = createLoop("consensus", options);
         ioLoop = ioChild.environment();
@@ -86,6 +93,7 @@ public final class MatcherNode implements Agent {
         KnownGateways knownGateways = new KnownGateways(config.getGatewaySet());
         EngineAgent.Connections connections = new EngineAgent.Connections(
                 ioLoop,
+                () -> inputPollNs,
                 consensusLoop,
                 replica -> logFactory.decorateReplica(index, replica),
                 (member, address) -> ioLoop.execute(() -> transport.changeAddress(NodeId.ofMatcher(member), address)),
@@ -188,6 +196,9 @@ public final class MatcherNode implements Agent {
 
     private Agent createIoAgent(CommandChannel commands, LinkForwarder forwarder) {
         return nowNs -> {
+            if (nowNs - inputPollNs >= INPUT_POLL_RESOLUTION_NS) {
+                inputPollNs = nowNs;
+            }
             int workCount = transport.doWork(nowNs);
             commands.flush();
             workCount += forwarder.queueOutput();

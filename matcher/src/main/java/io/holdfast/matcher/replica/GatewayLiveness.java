@@ -33,6 +33,7 @@ public final class GatewayLiveness {
     private GatewaySet gateways = GatewaySet.EMPTY;
     private long runningTimeNs;
     private long lastIterationNs;
+    private long lastRunningNs;
     private long staleInputEndNs;
     private long lastBatchNs = -Deadlines.MIN_OUTAGE_NS;
     private long outageEndNs;
@@ -56,14 +57,24 @@ public final class GatewayLiveness {
         roundTripsNs = new long[gatewayCount];
         statusIntervalsNs = new long[gatewayCount];
         lastIterationNs = nowNs;
+        lastRunningNs = nowNs;
     }
 
     public void advanceClock(long nowNs) {
-        runningTimeNs += Math.min(nowNs - lastIterationNs, MAX_ITERATION_GAP_NS);
-        if (nowNs - lastIterationNs >= LONG_PAUSE_NS) {
+        advanceClock(nowNs, nowNs);
+    }
+
+    /** Also stands still while the loop that reads the gateways' sockets, which last ran at {@code inputPollNs}, is paused. */
+    public void advanceClock(long inputPollNs, long nowNs) {
+        lastIterationNs = nowNs;
+        if (nowNs - inputPollNs > MAX_ITERATION_GAP_NS) {
+            return;
+        }
+        runningTimeNs += Math.min(nowNs - lastRunningNs, MAX_ITERATION_GAP_NS);
+        if (nowNs - lastRunningNs >= LONG_PAUSE_NS) {
             staleInputEndNs = runningTimeNs + STALE_INPUT_TIMEOUT_NS;
         }
-        lastIterationNs = nowNs;
+        lastRunningNs = nowNs;
     }
 
     public int getGatewayCount() {
