@@ -9,3 +9,6 @@
 
 The last assertion had held by chance, in a run with ten or more leader changes. Of twelve variants (8 to 14 Mbit/s; 16,000 or 20,000 requests),
 five broke it before the fix of bug 121, and six after it.
+
+`OutageHistoryScenarioTest` first compared the history with the load's summary of the outage, which ends with the timed phase. It now compares it with every
+late response that the brokers recorded, with the same workload and tolerance ("Count a catch-up until its entries are acknowledged").

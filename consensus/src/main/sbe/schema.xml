@@ -104,6 +104,7 @@
     <field name="load" id="8" type="uint8" sinceVersion="3"
            description="0 idle, 1 busy, 2 high. A higher load promises the next Append sooner."/>
     <field name="confirmableIndex" id="9" type="int64" sinceVersion="5" description="No stale disk can lose the entries up to it"/>
+    <field name="isCommitWaiting" id="10" type="uint8" sinceVersion="5" description="1 if no quorum can commit until a follower has caught up"/>
   </sbe:message>
 
   <sbe:message name="AppendAccepted" id="3">

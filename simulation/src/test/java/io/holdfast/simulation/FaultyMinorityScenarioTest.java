@@ -45,6 +45,39 @@ class FaultyMinorityScenarioTest {
     private SimulatedNetwork network;
 
     @Test
+    void liftsTheRateLimitOfADownloadThatTheCommitsWaitFor() {
+        createSimulation(3, 10);
+
+        runFaults(() -> getNode(2).pause(), () -> {
+            simulation.simulator.runFor(FAULT_INTERVAL_NS);
+            getNode(2).resume();
+            simulation.cluster.findLeader().orElseThrow().node.kill();
+            simulation.cluster.waitUntil(
+                    "a new leader commits",
+                    () -> simulation.cluster.findLeader().isPresent(),
+                    300 * MILLISECOND_NS);
+        });
+    }
+
+    @Test
+    void replacesASourceThatPausesEarlyInADownloadThatTheCommitsWaitFor() {
+        createSimulation(3, 10);
+
+        runFaults(() -> getNode(2).pause(), () -> {
+            simulation.simulator.runFor(FAULT_INTERVAL_NS);
+            // Without a link to the leader at first, matcher-2 knows of matcher-1's snapshot when it needs one.
+            partitionMatcher(2, 0);
+            getNode(2).resume();
+            simulation.simulator.runFor(300 * MILLISECOND_NS);
+            network.healAll();
+            simulation.cluster.waitUntil(
+                    "the download begins",
+                    () -> !getNode(2).getDisk().listFiles("incoming").isEmpty());
+            getNode(1).pause();
+        });
+    }
+
+    @Test
     void replacesLeaderWithHungStateFilesAndThenItsSuccessorWhoseReadsHang() {
         createSimulation(5, 25);
         List<MatcherMember> followers = simulation.cluster.matchers.subList(1, 5);

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.holdfast.admin.HistoryEvent;
-import io.holdfast.loadgen.report.OutageImpact;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,16 +26,18 @@ class OutageHistoryScenarioTest {
         Simulation simulation = Scenarios.createSimulation(
                 1, new Scenarios.Scale(3, 1, 50, 5000, Duration.ofSeconds(outageSeconds + 6)));
 
-        OutageImpact outage =
-                Scenarios.runOutageWithSlowDisks(simulation, outageSeconds * SECOND_NS, 50 * MILLISECOND_NS);
+        Scenarios.runOutageWithSlowDisks(simulation, outageSeconds * SECOND_NS, 50 * MILLISECOND_NS);
         simulation.simulator.runFor(3 * SECOND_NS);
 
         List<HistoryEvent> events = readOutageEvents(simulation);
         assertThat(sumField(events, "recovery_us")).isGreaterThan(2_000_000);
-        long expectedMs = Math.max(outage.rejectsEndMs(), outage.noticesEndMs()) - outage.startMs();
-        assertThat((sumField(events, "duration_us") + sumField(events, "recovery_us")) / 1000)
-                .isCloseTo(expectedMs, within(200L));
-        assertThat(sumField(events, "late_responses")).isEqualTo(outage.rejectCount() + outage.noticeCount());
+        long startNs =
+                Duration.between(Instant.EPOCH, events.getFirst().time()).toNanos() - SimulatedNode.START_EPOCH_NS;
+        assertThat(startNs + 1000 * (sumField(events, "duration_us") + sumField(events, "recovery_us")))
+                .isCloseTo(findLastLateResponseNs(simulation), within(200 * MILLISECOND_NS));
+        assertThat(sumField(events, "late_responses"))
+                .isEqualTo(simulation.report.getCount("brokers BUSINESS_REJECTS")
+                        + simulation.report.getCount("brokers PENDING_NOTICES"));
     }
 
     @Test
@@ -51,6 +57,16 @@ class OutageHistoryScenarioTest {
         assertThat(readOutageEvents(simulation))
                 .filteredOn(event -> event.findNumber("late_responses").orElse(0) > 0)
                 .hasSize(2);
+    }
+
+    private static long findLastLateResponseNs(Simulation simulation) {
+        Predicate<Event> isLateResponse = event -> !event.hasFlag(Event.POSS_DUP)
+                && (event.isPendingNotice() || event.getType() == EventType.BUSINESS_REJECT);
+        return simulation.getRecording().sessions().stream()
+                .flatMap(history -> Scenarios.listEvents(history, isLateResponse).stream())
+                .mapToLong(event -> event.getTimeNs() - simulation.getBrokerOriginNs())
+                .max()
+                .orElseThrow();
     }
 
     private static List<HistoryEvent> readOutageEvents(Simulation simulation) {

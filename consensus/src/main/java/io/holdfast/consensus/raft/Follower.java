@@ -58,6 +58,7 @@ final class Follower {
         followLeader(member, nowNs);
         replica.leaderConfirmableIndex = append.confirmableIndex();
         replica.detector.setLeaderLoad(LeaderLoad.decodeLoad(append.load()));
+        installer.setThrottled(append.isCommitWaiting() != 1);
         if (!gate.canAcknowledge() || log.isSuspended()) {
             resetMatch();
             return true;

@@ -383,7 +383,7 @@ public final class RaftLog implements ReplicatedLog {
         snapshots.setRecovering(gate.isClosed() || replica.isPeerDownloading(nowNs));
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), policy.checkSnapshotTurn(nowNs));
         for (Peer peer : replica.peers) {
-            if (!peer.isReachable(nowNs) || peer.isDiskStalled) {
+            if ((!peer.isReachable(nowNs) || peer.isDiskStalled) && !detector.isResuming(nowNs)) {
                 installer.onMemberSuspected(peer.index, nowNs);
             }
         }

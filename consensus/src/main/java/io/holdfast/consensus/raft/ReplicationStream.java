@@ -28,6 +28,9 @@ final class ReplicationStream {
     private boolean isProbing;
     private long heartbeatDueNs;
 
+    /** The last entry that was already committed when it was sent, until it is acknowledged. Otherwise 0. */
+    private long catchUpIndex;
+
     ReplicationStream(Replica replica, Peer peer, int maxMessageBytes) {
         this.replica = replica;
         this.peer = peer;
@@ -49,8 +52,9 @@ final class ReplicationStream {
         return heartbeatDueNs;
     }
 
+    /** Tells whether committed entries have yet to be sent, or are still on their way. */
     boolean isCatchingUp() {
-        return nextIndex <= log.getCommitIndex();
+        return nextIndex <= log.getCommitIndex() || catchUpIndex != 0;
     }
 
     boolean hasSentAll() {
@@ -87,6 +91,7 @@ final class ReplicationStream {
             matchIndex = Math.max(matchIndex, durableIndex);
             // The follower acknowledges an index only once, so resending up to it would close catchUpWindow for ever.
             nextIndex = Math.max(nextIndex, durableIndex + 1);
+            catchUpIndex = durableIndex >= catchUpIndex ? 0 : catchUpIndex;
             catchUpWindow.onAcknowledged(durableIndex, nowNs);
         }
     }
@@ -103,7 +108,7 @@ final class ReplicationStream {
         }
     }
 
-    /** Sends at most one message, and returns 1 if it held entries. {@code isThrottled} applies the catch-up window. */
+    /** Sends at most one message, and returns 1 if it held entries. {@code isThrottled} applies the catch-up window, and the rate limit of a snapshot download. */
     int sendNext(boolean isThrottled, long nowNs) {
         if (nextIndex <= log.getBaseIndex()) {
             isProbing = true;
@@ -111,7 +116,8 @@ final class ReplicationStream {
         }
         boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
         boolean hasCapacity = replica.outbox.getQueuedBytes(peer.index) < MAX_QUEUED_BYTES;
-        int maxBytes = isThrottled && isCatchingUp() ? catchUpWindow.limitLength(maxMessageBytes) : maxMessageBytes;
+        boolean isCommitted = nextIndex <= log.getCommitIndex();
+        int maxBytes = isThrottled && isCommitted ? catchUpWindow.limitLength(maxMessageBytes) : maxMessageBytes;
         boolean hasEntries = hasCapacity
                 && !isProbing
                 && nextIndex <= log.getLastIndex()
@@ -119,8 +125,9 @@ final class ReplicationStream {
                 && reader.read(nextIndex, maxBytes, range);
         if (hasEntries || isHeartbeatDue) {
             heartbeatDueNs = nowNs + replica.detector.getHeartbeatIntervalNs();
-            if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0) && hasEntries) {
+            if (hasCapacity && sendAppend(hasEntries ? range.getLength() : 0, isThrottled) && hasEntries) {
                 nextIndex = range.getLastIndex() + 1;
+                catchUpIndex = isCommitted ? Math.min(range.getLastIndex(), log.getCommitIndex()) : catchUpIndex;
                 catchUpWindow.onEntriesSent(range.getLastIndex(), range.getLength(), nowNs);
                 return 1;
             }
@@ -128,7 +135,7 @@ final class ReplicationStream {
         return 0;
     }
 
-    private boolean sendAppend(int entriesLength) {
+    private boolean sendAppend(int entriesLength, boolean isThrottled) {
         replica.outbox
                 .startAppend()
                 .term(replica.getTerm())
@@ -139,6 +146,7 @@ final class ReplicationStream {
                 .baseIndex(log.getBaseIndex())
                 .lastIndex(log.getLastIndex())
                 .streamId(streamId)
+                .isCommitWaiting((short) (isThrottled ? 0 : 1))
                 .load(replica.detector.getLeaderLoad().getCode());
         return replica.outbox.sendAppend(peer.index, range.getBuffer(), range.getOffset(), entriesLength);
     }

@@ -63,10 +63,11 @@ public final class SnapshotInstaller {
     private int attemptCount;
     private boolean hasAskedPreferredSource;
     private long transferId;
-    private long receivedBytes;
+    private long requestNs;
     private long lastWorkNs;
     private long lastProgressNs;
     private boolean isRepair;
+    private boolean isThrottled = true;
 
     /** A cancelled transfer's preparation may still run, and the next transfer waits for it. */
     private boolean isPreparing;
@@ -116,6 +117,11 @@ public final class SnapshotInstaller {
         }
     }
 
+    /** The rate limit protects the commits of the others, so it is off while those wait for a catch-up. */
+    public void setThrottled(boolean isThrottled) {
+        this.isThrottled = isThrottled;
+    }
+
     public boolean canRequestRepair(long nowNs) {
         return phase == Phase.IDLE && nowNs - lastProgressNs >= REPAIR_INTERVAL_NS;
     }
@@ -153,7 +159,7 @@ public final class SnapshotInstaller {
             source = member;
             isRepair = isForRepair;
             transferId = environment.getRandom().nextLong() | 1;
-            receivedBytes = 0;
+            requestNs = nowNs;
             lastProgressNs = nowNs;
             outbox.sendSnapshotRequest(source, transferId, minIndex);
         }
@@ -188,12 +194,11 @@ public final class SnapshotInstaller {
         }
     }
 
-    /** Tries another source before the full timeout, unless that would discard progress. One that only cannot write may still serve. */
+    /** Tries another source before the full timeout, once the wait exceeds the time whose progress that would discard. One that only cannot write may still serve. */
     public void onMemberSuspected(int member, long nowNs) {
         if (member == source
                 && phase != Phase.IDLE
-                && receivedBytes == 0
-                && nowNs - lastProgressNs > SUSPECTED_SOURCE_TIMEOUT_NS) {
+                && nowNs - lastProgressNs > Math.max(SUSPECTED_SOURCE_TIMEOUT_NS, lastProgressNs - requestNs)) {
             cancelTransfer("the source is silent, or its disk has stalled");
         }
     }
@@ -239,7 +244,6 @@ public final class SnapshotInstaller {
     public void onChunk(int member, ChunkDecoder chunk, DirectBuffer buffer, int offset, int length, long nowNs) {
         if (download != null && isCurrent(member, chunk.transferId())) {
             lastProgressNs = nowNs;
-            receivedBytes += length;
             sourceRates.addReceivedBytes(length);
             download.onChunk(chunk, buffer, offset, length);
         }
@@ -268,8 +272,9 @@ public final class SnapshotInstaller {
             worker.submit(
                     new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
         } else if (!replaceSlowSource()) {
-            while (current.canRequestChunks() && pacer.isDue(nowNs)) {
-                pacer.onTransferred(current.requestChunks(outbox, source), nowNs);
+            while (current.canRequestChunks() && (!isThrottled || pacer.isDue(nowNs))) {
+                long byteCount = current.requestChunks(outbox, source);
+                pacer.onTransferred(isThrottled ? byteCount : 0, nowNs);
             }
         }
     }
