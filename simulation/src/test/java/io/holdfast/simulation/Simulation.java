@@ -78,11 +78,14 @@ final class Simulation {
             controls.scheduleKillSwitch(simulation);
             simulation.learners.ifPresent(SimulatedLearners::startFaults);
             new StorageSchedule(simulation).scheduleShortage();
+            LagSchedule.addSyncJitter(simulation);
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());
             } else if (ReplacementSchedule.isUsedBy(seed, plan)) {
                 new ReplacementSchedule(simulation, random).injectFaults();
+            } else if (LagSchedule.isUsedBy(seed, plan)) {
+                new LagSchedule(simulation, random).injectFaults();
             } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();
             } else if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {

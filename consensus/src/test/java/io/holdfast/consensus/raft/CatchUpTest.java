@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
     private static final long MS = SimulatedCluster.MS;
+    private static final LinkConditions SLOW_LINK = LinkConditions.IDEAL.withBitsPerSecond(2_000_000);
 
     private final SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 5);
     private final int leader = cluster.findLeader();
@@ -266,6 +269,19 @@ class CatchUpTest {
         }
 
         assertThat(cluster.getLog(follower).getSnapshotIndex()).isPositive();
+    }
+
+    @Test
+    void catchesUpAlthoughOnlyItsLinkFromTheLeaderIsSlow() {
+        cluster.simulator.getNetwork().setLinkConditions(cluster.getNode(leader), node, SLOW_LINK);
+
+        cluster.runFor(10_000 * MS);
+
+        KnownIssue.expectFailure(
+                "the healthy members",
+                () -> assertThat(cluster.getLog(cluster.findLeader()).getHealthySet())
+                        .as("the healthy members")
+                        .isEqualTo(0b11111));
     }
 
     /** Each entry takes one block of the log, so that indexes measure bytes. Returns the snapshot's index. */
