@@ -20,6 +20,12 @@ A committed entry can still be lost if only a bare majority holds it, no gateway
 have to stop, and its feed would have shown a trade that never happened. So voters send only confirmable entries. A follower could tell that from the
 gateways' statuses alone, but those come every 10 to 50 ms. The leader therefore adds its own confirmable index to each Append.
 
+## Knowing that it is stale
+
+At first a leader's position counted as of its arrival. On real processes, a learner that resumed from a pause of 21 s read the old positions in its
+sockets, and called its market data current for 0.6 s while 74,400 entries behind. Now it sends its own clock to each voter, whose updates echo it. That
+also covers a queue in the network, and needs no common clock.
+
 ## No membership
 
 The matchers do not list their learners. A key in `credentials.csv` admits one, which they reload while running. So adding one needs no log

@@ -205,7 +205,12 @@
     <field name="previousIndex" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- From a voter to each learner, periodically. To a subscriber, entries fill the rest. -->
+  <!-- From a learner to each voter, periodically. -->
+  <sbe:message name="LearnerProbe" id="32" sinceVersion="5">
+    <field name="probeTimeNs" id="1" type="int64" description="The learner's monotonic clock"/>
+  </sbe:message>
+
+  <!-- Answers a LearnerProbe. To a subscriber it also carries the entries, which fill the rest. -->
   <sbe:message name="LearnerUpdate" id="31" sinceVersion="5">
     <field name="confirmableIndex" id="1" type="int64" description="The last entry that the sender may pass on"/>
     <field name="confirmableTerm" id="2" type="int64"/>
@@ -213,6 +218,7 @@
     <field name="baseIndex" id="4" type="int64" description="The sender holds only the entries after this one"/>
     <field name="previousTerm" id="5" type="int64" description="Of the entry before the first one of this message"/>
     <field name="rank" id="6" type="uint8" description="A learner prefers a low one: 2 for the leader, 1 for its successor, else 0"/>
+    <field name="probeTimeNs" id="7" type="int64" description="Of the latest LearnerProbe on this link, or the minimum"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

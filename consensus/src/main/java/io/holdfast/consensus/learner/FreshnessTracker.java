@@ -1,6 +1,9 @@
 package io.holdfast.consensus.learner;
 
-/** Tells how old a learner's state is, by its own clock: the arrival of the latest leader's position that it has applied. */
+/**
+ * Tells how old a learner's state is, by its own clock. A leader's position is dated by the probe that preceded it, not by its arrival:
+ * it may have waited in a socket throughout a pause.
+ */
 final class FreshnessTracker {
     private long confirmableIndex;
     private long targetIndex;
@@ -15,11 +18,11 @@ final class FreshnessTracker {
         return confirmableIndex;
     }
 
-    void onUpdate(long voterConfirmableIndex, long leaderConfirmableIndex, long nowNs) {
+    void onUpdate(long voterConfirmableIndex, long leaderConfirmableIndex, long probeTimeNs) {
         confirmableIndex = Math.max(confirmableIndex, Math.max(voterConfirmableIndex, leaderConfirmableIndex));
-        if (leaderConfirmableIndex > 0 && targetNs == LearnerLog.NEVER) {
+        if (leaderConfirmableIndex > 0 && probeTimeNs > currentAsOfNs && targetNs == LearnerLog.NEVER) {
             targetIndex = confirmableIndex;
-            targetNs = nowNs;
+            targetNs = probeTimeNs;
         }
     }
 

@@ -35,6 +35,7 @@ public final class LearnerLog implements Agent, LinkHandler {
     public static final long NEVER = Long.MIN_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(LearnerLog.class);
+    private static final long PROBE_INTERVAL_NS = 40_000_000;
 
     /**
      * The identity and the limits of one learner.
@@ -61,6 +62,7 @@ public final class LearnerLog implements Agent, LinkHandler {
     private final StorageRepair repair;
     private final SourceSelector selector;
     private final FreshnessTracker freshness = new FreshnessTracker();
+    private long probeDueNs = Long.MIN_VALUE;
     private int subscribedMember = ReplicatedLog.NO_NODE;
 
     /** Recovers the log from disk, which blocks. The owner dials every voter with this handler. */
@@ -144,6 +146,10 @@ public final class LearnerLog implements Agent, LinkHandler {
         int workCount = applier.doWork();
         if (freshness.onApplied(applier.getAppliedIndex())) {
             log.setReplacement(false);
+        }
+        if (nowNs >= probeDueNs) {
+            probeDueNs = nowNs + PROBE_INTERVAL_NS;
+            outbox.broadcastLearnerProbe(nowNs);
         }
         followSource(nowNs);
         snapshots.doWork(Long.MAX_VALUE, /* isServing= */ false, /* hasTurn= */ true);
@@ -238,7 +244,7 @@ public final class LearnerLog implements Agent, LinkHandler {
         if (update.limit() < message.capacity() && !log.isSuspended() && !storeEntries(member, message, nowNs)) {
             return false;
         }
-        freshness.onUpdate(update.confirmableIndex(), update.leaderConfirmableIndex(), nowNs);
+        freshness.onUpdate(update.confirmableIndex(), update.leaderConfirmableIndex(), update.probeTimeNs());
         return true;
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.consensus.learner;
 
 import io.holdfast.consensus.repair.RepairServer;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
+import io.holdfast.consensus.sbe.LearnerProbeDecoder;
 import io.holdfast.consensus.sbe.LearnerSubscriptionDecoder;
 import io.holdfast.consensus.sbe.MessageHeaderDecoder;
 import io.holdfast.consensus.sbe.RepairRequestDecoder;
@@ -33,7 +34,7 @@ public final class LearnerServer implements LinkHandler {
     public static final int MAX_LEARNER_COUNT = 16;
 
     static final long NOT_SUBSCRIBED = -1;
-    static final long UPDATE_INTERVAL_NS = 40_000_000;
+
     private static final int MAX_QUEUED_BYTES = 256 * 1024;
 
     /** One learner's position. It outlasts the link, because its reader has buffers. */
@@ -41,7 +42,8 @@ public final class LearnerServer implements LinkHandler {
         final int learner;
         final LogReader reader;
         long sentIndex = NOT_SUBSCRIBED;
-        long updateDueNs = Long.MIN_VALUE;
+        long probeTimeNs;
+        boolean isUpdateDue;
 
         Cursor(int learner, LogReader reader) {
             this.learner = learner;
@@ -85,7 +87,10 @@ public final class LearnerServer implements LinkHandler {
             return;
         }
         outbox.setLink(learner, link);
-        getCursor(learner).sentIndex = NOT_SUBSCRIBED;
+        Cursor cursor = getCursor(learner);
+        cursor.sentIndex = NOT_SUBSCRIBED;
+        cursor.probeTimeNs = LearnerLog.NEVER;
+        cursor.isUpdateDue = true;
     }
 
     /** Throws {@link MalformedMessageException}. */
@@ -102,6 +107,13 @@ public final class LearnerServer implements LinkHandler {
                 getCursor(learner).sentIndex = new LearnerSubscriptionDecoder()
                         .wrapAndApplyHeader(message, 0, header)
                         .previousIndex();
+            case LearnerProbeDecoder.TEMPLATE_ID -> {
+                Cursor cursor = getCursor(learner);
+                cursor.probeTimeNs = new LearnerProbeDecoder()
+                        .wrapAndApplyHeader(message, 0, header)
+                        .probeTimeNs();
+                cursor.isUpdateDue = true;
+            }
             case SnapshotRequestDecoder.TEMPLATE_ID ->
                 snapshotServer.onSnapshotRequest(
                         learner,
@@ -125,19 +137,19 @@ public final class LearnerServer implements LinkHandler {
     }
 
     /** Sends each learner at most one message, and returns how many held entries. */
-    public int doWork(long nowNs) {
+    public int doWork() {
         repairServer.doWork(/* isRepairExhausted= */ false);
         int workCount = 0;
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get(i);
             if (outbox.getQueuedBytes(cursor.learner) < MAX_QUEUED_BYTES) {
-                workCount += sendUpdate(cursor, nowNs);
+                workCount += sendUpdate(cursor);
             }
         }
         return workCount;
     }
 
-    private int sendUpdate(Cursor cursor, long nowNs) {
+    private int sendUpdate(Cursor cursor) {
         long confirmableIndex = voter.getConfirmableIndex();
         if (confirmableIndex < log.getBaseIndex()) {
             return 0;
@@ -150,15 +162,16 @@ public final class LearnerServer implements LinkHandler {
             for (; lastIndex < Math.min(range.getLastIndex(), confirmableIndex); lastIndex++) {
                 length += Entries.getEncodedLength(range.getBuffer(), range.getOffset() + length);
             }
-        } else if (nowNs < cursor.updateDueNs) {
+        } else if (!cursor.isUpdateDue) {
             return 0;
         }
-        cursor.updateDueNs = nowNs + UPDATE_INTERVAL_NS;
+        cursor.isUpdateDue = false;
         outbox.startLearnerUpdate()
                 .confirmableIndex(confirmableIndex)
                 .confirmableTerm(log.getEntryTerm(confirmableIndex))
                 .leaderConfirmableIndex(voter.getLeaderConfirmableIndex())
                 .baseIndex(log.getBaseIndex())
+                .probeTimeNs(cursor.probeTimeNs)
                 .previousTerm(length == 0 ? 0 : log.getEntryTerm(cursor.sentIndex))
                 .rank((short) voter.getSourceRank());
         if (!outbox.sendLearnerUpdate(cursor.learner, range.getBuffer(), range.getOffset(), length) || length == 0) {

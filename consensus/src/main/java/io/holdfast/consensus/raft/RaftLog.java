@@ -391,7 +391,7 @@ public final class RaftLog implements ReplicatedLog {
         repair.doWork(replica.getLeaderIndex(), nowNs);
         if (learners != null) {
             confirmations.updateIndex();
-            workCount += learners.doWork(nowNs);
+            workCount += learners.doWork();
         }
         requestWakeUp(nowNs);
         return workCount;

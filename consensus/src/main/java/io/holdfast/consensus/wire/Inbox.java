@@ -6,6 +6,7 @@ import io.holdfast.consensus.sbe.AppendRejectedDecoder;
 import io.holdfast.consensus.sbe.ChunkDecoder;
 import io.holdfast.consensus.sbe.ChunkRequestDecoder;
 import io.holdfast.consensus.sbe.HandoverDecoder;
+import io.holdfast.consensus.sbe.LearnerProbeDecoder;
 import io.holdfast.consensus.sbe.LearnerSubscriptionDecoder;
 import io.holdfast.consensus.sbe.LearnerUpdateDecoder;
 import io.holdfast.consensus.sbe.MessageHeaderDecoder;
@@ -87,6 +88,7 @@ public final class Inbox {
             case RepairResponseDecoder.TEMPLATE_ID -> RepairResponseDecoder.BLOCK_LENGTH;
             case LearnerSubscriptionDecoder.TEMPLATE_ID -> LearnerSubscriptionDecoder.BLOCK_LENGTH;
             case LearnerUpdateDecoder.TEMPLATE_ID -> LearnerUpdateDecoder.BLOCK_LENGTH;
+            case LearnerProbeDecoder.TEMPLATE_ID -> LearnerProbeDecoder.BLOCK_LENGTH;
             default -> UNKNOWN_TEMPLATE;
         };
     }

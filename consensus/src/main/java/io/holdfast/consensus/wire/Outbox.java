@@ -6,6 +6,7 @@ import io.holdfast.consensus.sbe.AppendRejectedEncoder;
 import io.holdfast.consensus.sbe.ChunkEncoder;
 import io.holdfast.consensus.sbe.ChunkRequestEncoder;
 import io.holdfast.consensus.sbe.HandoverEncoder;
+import io.holdfast.consensus.sbe.LearnerProbeEncoder;
 import io.holdfast.consensus.sbe.LearnerSubscriptionEncoder;
 import io.holdfast.consensus.sbe.LearnerUpdateEncoder;
 import io.holdfast.consensus.sbe.MessageHeaderEncoder;
@@ -52,6 +53,7 @@ public final class Outbox {
     private final RepairResponseEncoder repairResponse = new RepairResponseEncoder();
     private final LearnerSubscriptionEncoder subscribe = new LearnerSubscriptionEncoder();
     private final LearnerUpdateEncoder learnerUpdate = new LearnerUpdateEncoder();
+    private final LearnerProbeEncoder learnerProbe = new LearnerProbeEncoder();
 
     public Outbox(int memberCount) {
         links = new Link[memberCount];
@@ -198,6 +200,11 @@ public final class Outbox {
                 .previousTerm(previousTerm)
                 .result((short) result);
         send(member, RepairResponseEncoder.BLOCK_LENGTH, entries, 0, length);
+    }
+
+    public void broadcastLearnerProbe(long nowNs) {
+        learnerProbe.wrapAndApplyHeader(buffer, 0, header).probeTimeNs(nowNs);
+        broadcastMessage(LearnerProbeEncoder.BLOCK_LENGTH);
     }
 
     public void sendSubscribe(int member, long previousIndex) {

@@ -93,6 +93,21 @@ class LearnerLogTest {
     }
 
     @Test
+    void takesNoUpdateFromBeforeItsPauseForRecent() {
+        startCluster(3);
+        long pausedAsOfNs = learner.log.getCurrentAsOfNs();
+        learner.node.pause();
+        cluster.runFor(1400 * MS);
+        long index = cluster.history.getLastIndex();
+        cluster.runFor(100 * MS);
+
+        learner.node.resume();
+        cluster.waitUntil("a recent state", () -> learner.log.getCurrentAsOfNs() > pausedAsOfNs + 1000 * MS);
+
+        assertThat(learner.log.getAppliedIndex()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
     void holdsBackNoLogWhileItIsSlow() {
         startCluster(3);
         long term = cluster.getLog(0).getTerm();
