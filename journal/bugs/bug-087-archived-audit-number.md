@@ -27,8 +27,8 @@ has a report under an omitted number.
 **Cost:** A report can have several lines. A closing record has 32 more bytes. Cluster version 4 has one more state region and record type.
 
 **In doubt,** `audit` now exits with 1 and names the numbers: of each report that it has printed both before and after a reset, and of
-those that a seal has stored as not yet sent. For the latter it first looks for a reset in the next days' files. It does not name a
-notice or reject that a reset has repeated. The tests are in `AuditAfterResetTest`.
+those that a seal has stored as not yet sent. For the latter it first looks for a reset in the next days' files.
+The tests are in `AuditAfterResetTest`.
 
 **Open:** It still prints such a number. `AuditAfterResetTest.omitsSeqNumThatCrashedGatewayDidNotResend` is expected to fail.
 

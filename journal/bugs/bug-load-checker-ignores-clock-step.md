@@ -28,3 +28,6 @@ both directions, on an inferred cause.
 **Tests.** `ClockStepTest`.
 
 **Cost.** Recordings have format version 4, which an earlier release cannot read.
+
+**A later attempt, on 099ba8e3, did not reproduce it.** Five matchers served 3,000 requests/s on 40 sessions, with nine leader pauses of 0.3 to 12.3 s.
+None of 239,224 reports had a violation. That is far below the venue's size, so the cause stays inferred.

@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Inserts the LateRuns into one session's trail, and removes the numbers that were never written to a socket. */
@@ -39,7 +40,7 @@ final class TrailAmender {
     /** Of the reports that a reset has numbered again although an earlier number is not proven unsent. */
     private final Set<Long> renumberedIndexes = new HashSet<>();
 
-    /** The notices and rejects from the journal of a crashed gateway. */
+    /** The notices and rejects from the journal of a crashed gateway, and those that a reset has repeated although they may have gone out. */
     private final Set<StoredMessage> uncertainResponses = new HashSet<>();
 
     private boolean isSealed;
@@ -170,6 +171,9 @@ final class TrailAmender {
         /** The reports that were passed on under a number other than a LateRun's, relative to {@code firstSentIndex}. */
         private final BitSet sentReports = new BitSet();
 
+        /** Of the notices and rejects that were passed on. A collision only adds a doubt. */
+        private final IntHashSet sentResponseHashes = new IntHashSet();
+
         private long firstSentIndex;
         private long lastNumberedIndex;
 
@@ -246,6 +250,10 @@ final class TrailAmender {
                 unsentReportsByIndex.remove(message.reportIndex());
                 if (lateEpoch == 0 && message.isReport()) {
                     addSentReport(message.reportIndex());
+                } else if (!message.isReport()
+                        && !sentResponseHashes.add(message.body().hashCode())
+                        && message.isPossResend()) {
+                    uncertainResponses.add(message);
                 }
                 consumer.accept(message);
             } else if (message.reportIndex() > lastNumberedIndex) {

@@ -39,6 +39,17 @@ class TrailAmenderTest {
     }
 
     @Test
+    void doubtsRepeatedResponseUnlessItsFirstNumberWasUnsent() {
+        StoredMessage repeat = new StoredMessage(2, 0, /* isPossResend= */ true, 1, BODY);
+        StoredMessage unsent = createMessage(0, 0, 0);
+        assertThat(readLines(unsent, repeat)).containsExactly("2=0");
+        assertThat(amender.isInDoubt(repeat)).isFalse();
+
+        assertThat(readLines(createMessage(4, 0, 0), repeat)).containsExactly("4=0", "2=0");
+        assertThat(amender.isInDoubt(repeat)).isTrue();
+    }
+
+    @Test
     void namesLateRunOnlyIfNoReportCanBeMatchedToIt() {
         addLateRun(/* epoch= */ 1, /* nextRunIndex= */ 0, 2, 1, 1);
         assertThat(amender.describeGaps()).isEmpty();
