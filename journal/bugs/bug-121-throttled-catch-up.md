@@ -42,7 +42,8 @@ Simulated, one seed each: five matchers, 10,000 requests/s, two followers paused
 In one trace the download began only after the follower's own snapshot had ended, 0.55 s into the failover. That is unchanged.
 
 The first version took a follower for current once its entries were sent. A short catch-up fits in the socket's buffer, so the margin
-stayed low and the leader transferred. It now lasts until their acknowledgement.
+stayed low and the leader transferred. It now lasts until their acknowledgement. That alone did not help: on a link of 40 Mbit/s one Append takes 26 ms,
+so the follower kept suspecting the leader, and each suspicion restarted the measured wait. A reachable follower now counts, whether or not it follows.
 
 ## Not fixed
 

@@ -35,12 +35,14 @@ final class FollowerLagMonitor {
             sampledCommitIndex = commitIndex;
             sampleNs = nowNs;
         }
-        int writingSet = getWritingSet(nowNs);
-        int currentSet = writingSet;
+        int catchUpSet = 0;
         for (ReplicationStream stream : streams) {
-            currentSet &= stream.isCatchingUp() ? ~Membership.toSet(stream.peer.index) : ~0;
+            // It need not be following: on a slow link, it suspects this leader between two long Appends.
+            catchUpSet |=
+                    stream.isCatchingUp() && stream.peer.isReachable(nowNs) ? Membership.toSet(stream.peer.index) : 0;
         }
-        if (!replica.membership.isQuorum(writingSet) || replica.membership.isQuorum(currentSet)) {
+        int currentSet = getWritingSet(nowNs) & ~catchUpSet;
+        if (!replica.membership.isQuorum(currentSet | catchUpSet) || replica.membership.isQuorum(currentSet)) {
             waitStartNs = nowNs;
         }
         // A new leader learns who follows it only after a round trip.
