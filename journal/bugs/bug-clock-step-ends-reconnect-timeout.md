@@ -14,3 +14,11 @@ length, after which the cancel must fire, so no rule can serve both cases. A ste
 that leads after it was not running before it.
 
 **Tests.** `ReconnectTimeoutScenarioTest` and `ClockStepDetectorTest`.
+
+**Review of what remains,** by another model, from the code alone. The description of the behaviour is right, but the proof is too wide.
+
+- It holds if every matcher that saw the step has lost its monotonic clock, as in a reboot.
+- It fails for a restarted leader whose peers kept running. Their `ClockStepDetector` holds the step, but only a leader proposes it. A vote could carry it.
+- It fails for a restart of only the process. The host's monotonic clock continues, so a stored offset and boot ID would tell a step from an outage.
+
+The last two cases are open bugs, not limits.
