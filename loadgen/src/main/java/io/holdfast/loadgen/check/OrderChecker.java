@@ -248,7 +248,14 @@ final class OrderChecker {
 
     /** Takes an answer that finds no order by {@code clOrdId}. */
     private void checkUnknownOrder(Event report, int clOrdId) {
-        OrderState order = isHeldCancel && noticeOrder != null ? noticeOrder : findRequiredOrder(report, clOrdId);
+        // Without its records, a resent cancel has no OrderID, and the resend of a refused first use can take the
+        // ClOrdID.
+        boolean mayFollowResend = request.hasFlag(Event.POSS_DUP)
+                && pendingRequests.mayBeOvertaken(request, report)
+                && chains.mayFollowItsReuse(history.getEvent(clOrdId, new Event()), report);
+        OrderState order = isHeldCancel && noticeOrder != null && !mayFollowResend
+                ? noticeOrder
+                : findRequiredOrder(report, clOrdId);
         if (order != null && !chains.mayBeForgotten(order)) {
             findings.addViolation(ViolationKind.ORDER_LOST, report, order);
         }
@@ -317,9 +324,9 @@ final class OrderChecker {
             return false;
         }
         int origClOrdId = request.getOrigClOrdId();
-        return chains.mayBeForgotten(order)
-                ? notice.getLeavesQuantity() == 0 || chains.mayNameUnacknowledgedOrder(origClOrdId, request.getIndex())
-                : notice.getLeavesQuantity() == 0 && findRequiredOrder(notice, origClOrdId) == null;
+        return (chains.mayBeForgotten(order) || findRequiredOrder(notice, origClOrdId) == null)
+                && (notice.getLeavesQuantity() == 0
+                        || chains.mayNameUnacknowledgedOrder(origClOrdId, request.getIndex()));
     }
 
     private boolean isAnswerTo(Event report, EventType expectedType) {
