@@ -48,7 +48,7 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
         sendPendingRequest(reuse);
 
         refuseReplace("Y", "A");
-        assertNoNotices("A", "Y");
+        assertNoticesIfPossResend(reuse, FINISHED_STATE, "A", "Y");
         endOutage();
 
         assertResponse("G", "11=Z|41=Y" + TERMS, "35=9|37=3|39=4");
@@ -82,7 +82,7 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
     @EnumSource
     void cancelsTheOrderThatTookTheClOrdIdAfterAnUnseenClose(Reuse reuse) {
         reuseAfterUnseenClose(reuse);
-        assertNoNotices("A");
+        assertNoticesIfPossResend(reuse, "37=3|151=190", "A");
         endOutage();
         simulator.runFor(SECOND_NS);
 
@@ -172,6 +172,14 @@ class ClOrdIdReuseScenarioTest extends RestingOrderScenario {
         simulator.runFor(SECOND_NS);
 
         assertLastMessage("11=EARLY", "35=9|37=NONE");
+    }
+
+    private void assertNoticesIfPossResend(Reuse reuse, String expectedFields, String... origClOrdIds) {
+        if (reuse == Reuse.POSSIBLE_RESEND) {
+            assertNotices(expectedFields, origClOrdIds);
+        } else {
+            assertNoNotices(origClOrdIds);
+        }
     }
 
     private void cancelDayOrder() {

@@ -193,7 +193,8 @@ public final class OrderTracker {
             boolean mayHaveLiveOrder = isAmendment(request)
                     ? isAmbiguous || (isOrderOpen(cache, targetKey) && (state.survivesClose || state.orderId == 0))
                     : request.requestType() == RequestType.NEW_ORDER && isTransmitted;
-            isAmbiguous = isFreedByClose && mayHaveLiveOrder;
+            // With PossResend, the broker says that it repeats the first use.
+            isAmbiguous = isFreedByClose && mayHaveLiveOrder && request.possResend() != Flag.TRUE;
         }
         if (isAmbiguous) {
             cache.getAmbiguousKeys().addKey(key);
