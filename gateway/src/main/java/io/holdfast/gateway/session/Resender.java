@@ -186,7 +186,8 @@ final class Resender implements Fetch {
                 earlier.mergeRange(range);
                 return true;
             }
-            if (earlier.isOpenEnded && earlier.beginSeqNum == range.beginSeqNum) {
+            // A request for what has already been resent may be deliberate, so it is served in full.
+            if (earlier.isOpenEnded && earlier.nextSeqNum == range.beginSeqNum) {
                 if (earlier.endSeqNum >= range.endSeqNum) {
                     return true;
                 }

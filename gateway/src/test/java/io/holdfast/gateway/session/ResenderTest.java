@@ -79,6 +79,19 @@ class ResenderTest {
     }
 
     @Test
+    void servesARepeatedRequestInFullOnceItsFirstMessagesWereResent() {
+        broker.sendMessage("2", "7=2|16=0");
+        answerFetch(expectFetch(2, 5), 3, encodeItem(2, 1));
+        broker.expectMessage("34=2|43=Y");
+        long fetchId = expectFetch(3, 5);
+        broker.sendMessage("2", "7=2|16=0");
+        fixture.runFor(20);
+        answerFetch(fetchId, 6, encodeItem(5, 2));
+
+        expectFetch(2, 5);
+    }
+
+    @Test
     void mergesWaitingRequestsAndEndsAGapFillAtTheLaterBegin() {
         broker.sendMessage("2", "7=1|16=1");
         long fetchId = expectFetch(1, 1);
