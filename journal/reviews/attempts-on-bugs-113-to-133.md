@@ -1,7 +1,7 @@
 # Attempts to break the fixes of bugs 113 to 133
 
 A model that wrote none of the fixes ran unchanged builds as separate processes, on a busy machine. A late response alone did not count.
-Each case ran once. A *script* is the bug's original reproduction.
+Both finds repeated on 3b906d8b, and each other case ran once. A *script* is the bug's original reproduction.
 
 ## Finds
 
@@ -23,15 +23,15 @@ Each case ran once. A *script* is the bug's original reproduction.
 | 116 | 8c4976bf | A cancel and a mass cancel resent after a scheduled reset: at once, on a later connection, at the backup, after a leader or gateway crash, after an empty disk | The order stays open. |
 | 117 | 88d16657 | Four older scripts | Two hold. Two fail because they reuse a refused replace's ClOrdID, which the interface now uses up. |
 | 117, 118 | 88d16657 to 8c4976bf | Five loads with reused ClOrdIDs, gap fills, outages and gateway failures | Clean, except for ClOrdIDs used around a close, whose instant the checker knows only roughly. |
-| 117 | 8c4976bf | The same across the upgrade | 40 differences. Most of those traced are reuses under version 4. One replace with 380=4 of a new order in doubt led nowhere, on a gateway of 0.3.0. |
+| 117 | 8c4976bf | The same across the upgrade | 40 differences. The four traced are reuses under version 4. Release 0.3.0 alone has the same kinds, and a shorter run on 3b906d8b has none. |
 | 118 | 88d16657 | The script | Holds |
 | 119 | 8c4976bf | Both scripts, with jspurefix and Philadelphia | Hold |
 | 121 | 88d16657, e175a28b | The script; then with gateways of 0.3.0, and 1 s instead of 9 s for the catch-up | Hold. The second failover took 0.2 s. |
-| 122 | 88d16657 | The script | Holds. A variation at 20,000 requests/s with a second outage and a leader crash gave no verdict in time. |
+| 122 | 88d16657 | The script | Holds. So does a variation on e175a28b: 20,000 requests/s, 40 ms disks, a second outage and a leader crash. |
 | 120 | b85bb9b5 | Read | [The proof is too wide](../bugs/bug-clock-step-ends-reconnect-timeout.md). |
 | 124, 126, 128 | 88d16657 | The scripts | Hold |
 | 131, 132, 133 | 8c4976bf | The scripts | Hold |
-| 125, 127 | 8c4976bf | The scripts | They fail there, before their fixes. |
+| 125, 127 | 3b906d8b | The scripts | Hold |
 | 123, 129, 130 | | Not tried | |
 
 ## Changes to the copy of the record checker
