@@ -49,3 +49,10 @@ are real peaks, which shrink only when finished orders leave the state.
 | An outage | Each gateway gets a share of the room, half of it by its sessions' reports. | Equal shares give the gateway of a session with 11% of the flow 8% of the room for 19% of the flow. |
 | A Logon during the suspension | It lasts until its first application message, which is discarded. A loop of Logons stores nothing. | An allowance for each Logon is unbounded. Refusing the Logon prevents the resend. |
 | Requests before the Logout | They are read and discarded, so that a ResendRequest behind them is served. | Leaving them unread starves an engine that resends its own requests first. |
+
+## What failed
+
+- The first `SuspendFirm` had no epoch. A model that tested a partitioned gateway showed it cancelling orders that the session had entered after moving to its backup.
+  A later Logon now voids the record. If only other sessions of the firm trade on, it still cancels their orders, which is a known issue.
+- The first chunk of each region counted as used memory, and was divided among the firms. In a budget of 12 MiB, the regions that a suspension first touches
+  took the usage from 94% to 99%. That overhead no longer counts.

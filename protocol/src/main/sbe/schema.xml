@@ -330,6 +330,7 @@
   <!-- Cancels the open orders of a firm that a gateway logs out, because its refusals would exceed a storage budget. -->
   <sbe:message name="SuspendFirm" id="320" sinceVersion="5">
     <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
+    <field name="sessionEpoch" id="2" type="int32" description="The record is ignored after a later Logon of the session"/>
   </sbe:message>
 
   <!-- Replaces an abandoned request under the same number. -->

@@ -149,9 +149,7 @@ final class BatchApplier {
                 state.numbering.applyRecord(clientId, record);
             }
             case SuspendFirmDecoder.TEMPLATE_ID ->
-                suspendFirm(new SuspendFirmDecoder()
-                        .wrapAndApplyHeader(buffer, offset, header)
-                        .sessionId());
+                suspendFirm(new SuspendFirmDecoder().wrapAndApplyHeader(buffer, offset, header));
             case JournalMarkDecoder.TEMPLATE_ID ->
                 applyMark(
                         clientId,
@@ -261,8 +259,10 @@ final class BatchApplier {
         return sessionId >= 0 && sessionId < state.directory.getSessionCount();
     }
 
-    private void suspendFirm(int sessionId) {
-        if (isDefined(sessionId)) {
+    /** A gateway that was cut off can deliver the record after the session has moved and traded on. */
+    private void suspendFirm(SuspendFirmDecoder suspension) {
+        int sessionId = suspension.sessionId();
+        if (isDefined(sessionId) && state.sessions.getEpoch(sessionId) == suspension.sessionEpoch()) {
             int firmId = state.directory.getFirmId(sessionId);
             state.matching.cancelFirmOrders(firmId, Reason.FIRM_SUSPENDED);
             listener.onFirmSuspended(firmId);

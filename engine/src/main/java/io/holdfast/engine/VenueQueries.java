@@ -140,9 +140,10 @@ public final class VenueQueries {
         return getState().matching.getControls().getLatestDataLossTimeNs();
     }
 
+    /** Excludes the fixed overhead, which no firm has caused and none can free. */
     public long getUsedStateBytes() {
         getState().flushStages();
-        return getState().memory.getUsedBytes();
+        return Math.max(0, getState().memory.getUsedBytes() - getState().memory.getFixedBytes());
     }
 
     /** Returns by how much the used state can grow before one of its tables may run out of handles. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Floods of a firm with several sessions, which share its costs. All times are simulated. */
 class FirmFloodScenarioTest {
     private static final long FLOOD_NS = 400 * MILLISECOND_NS;
-    private static final long MEMORY_BUDGET_BYTES = 12 << 20;
+    private static final long MEMORY_BUDGET_BYTES = 8 << 20;
     private static final StorageSettings SMALL_MEMORY =
             new StorageSettings(StorageSettings.DEFAULT.reportRetention(), true, MEMORY_BUDGET_BYTES, 0);
 

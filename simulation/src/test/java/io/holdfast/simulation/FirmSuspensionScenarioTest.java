@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -149,6 +150,35 @@ class FirmSuspensionScenarioTest {
                 .isGreaterThan(1000);
         assertThat(venue.getLeaderGauge("disk_required_bytes")).isLessThan(DISK_BUDGET_BYTES);
         assertOtherFirmTrades();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void cancelsNoLaterOrderForTheSuspensionOfAPartitionedGateway(int laterSessionIndex) {
+        startVenue(/* limitsMemory= */ false, ClusterVersion.LATEST);
+        ScriptedBroker heavy = logOnWithOrders(0, 0);
+        venue.simulator.runFor(2 * SECOND_NS);
+        venue.cluster.matchers.forEach(matcher ->
+                venue.simulator.getNetwork().partition(matcher.node, venue.cluster.gateways.getFirst().node));
+        venue.simulator.runFor(11 * SECOND_NS);
+        floodUntilLogout(heavy, index -> formatRequest("status", index));
+        ScriptedBroker moved = venue.logOn(laterSessionIndex, 1);
+        moved.allowClose();
+        sendRequests(moved, 1, _ -> formatOrder("LATER"));
+        venue.cluster.waitUntil(
+                "the acknowledgement", () -> !moved.listMessages("11=LATER").isEmpty());
+
+        venue.cluster.repairAll();
+        venue.cluster.waitUntilLive();
+        venue.simulator.runFor(5 * SECOND_NS);
+
+        if (laterSessionIndex != 0) {
+            KnownIssue.expectFailure(
+                    "|11=LATER|", () -> assertThat(moved.listMessages("150=4")).isEmpty());
+            return;
+        }
+        assertThat(venue.getLeaderGauge("resting_orders")).isEqualTo(LIVE_ORDER_COUNT + 1);
+        assertThat(moved.listMessages("35=5")).isEmpty();
     }
 
     @Test

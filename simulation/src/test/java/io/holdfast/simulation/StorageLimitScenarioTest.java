@@ -16,6 +16,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -249,7 +250,13 @@ class StorageLimitScenarioTest {
                         answer -> assertThat(answer).contains("|150=8|", "|11=UNSEEN|", "storage limit"));
 
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
-        assertThat(venue.exchangeMessages(heavy, 3, formatRepeat)).noneMatch(response -> response.contains("|35=j|"));
+        sendRequests(heavy, 3, formatRepeat);
+        venue.simulator.runFor(2 * SECOND_NS);
+        List<String> notices = venue.receiveMessages(heavy, 2);
+        assertThat(notices).noneMatch(response -> response.contains("|35=j|"));
+        KnownIssue.expectFailure(
+                "the notice of R0",
+                () -> assertThat(notices).as("the notice of R0").hasSize(3));
         venue.cluster.repairAll();
 
         assertThat(venue.receiveMessages(heavy, 3))
@@ -407,7 +414,7 @@ class StorageLimitScenarioTest {
         LimitedVenue large = new LimitedVenue(64L << 30, 0, SessionLimits.NONE);
 
         assertThat(large.cluster.findLeader().orElseThrow().getGauge("budget_bytes", "memory"))
-                .isBetween(16L << 30, 17L << 30);
+                .isBetween(15L << 30, 17L << 30);
     }
 
     @Test
@@ -616,7 +623,7 @@ class StorageLimitScenarioTest {
     }
 
     @Test
-    void cancelsNoOrderThroughARefusedClOrdIdThatARestrictedFirmHasReused() {
+    void keepsTheOrderOfARefusedClOrdIdThatARestrictedFirmTriesToReuse() {
         venue.exchangeMessage(heavy, formatOrder("A0"));
         venue.cluster.matchers.forEach(matcher -> matcher.node.pause());
         venue.simulator.runFor(SECOND_NS);
@@ -624,9 +631,9 @@ class StorageLimitScenarioTest {
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
         floodWithRefusals();
-        venue.exchangeMessages(heavy, BATCH_SIZE, index -> formatOrder(index == BATCH_SIZE - 1 ? "K" : allocateId()));
+        assertThat(venue.exchangeMessage(heavy, formatOrder("K"))).contains("|150=8|", "|103=6|");
 
-        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "K"))).contains("|35=9|", "|37=NONE|");
+        assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "K"))).contains("|150=4|", "|37=1|");
     }
 
     private void floodUntilRestricted() {

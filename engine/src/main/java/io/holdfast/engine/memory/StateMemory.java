@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * owners over it, so their constructors must accept both all-zero regions and restored ones.
  */
 public final class StateMemory {
+    private static final int FIXED_REGION_BYTES = 128 * 1024;
+
     private final ChunkAllocator allocator;
 
     private final Map<String, PagedRegion> regionsByName = new LinkedHashMap<>();
@@ -91,6 +93,13 @@ public final class StateMemory {
         if (cacheMemory != null) {
             cacheMemory.free();
         }
+    }
+
+    /** Returns the part of the allocated memory that even a nearly empty state has: up to 128 KiB of each region. */
+    public long getFixedBytes() {
+        return regionsByName.values().stream()
+                .mapToLong(region -> Math.min(region.getAllocatedBytes(), FIXED_REGION_BYTES))
+                .sum();
     }
 
     private long getRegionBytes() {

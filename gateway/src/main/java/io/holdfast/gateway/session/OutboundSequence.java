@@ -200,7 +200,7 @@ final class OutboundSequence {
     }
 
     void appendSuspension() {
-        recordWriter.appendSuspension(sessionId);
+        recordWriter.appendSuspension(sessionId, grant.sessionEpoch());
     }
 
     void appendClosingRecord(int reconnectTimeoutS, long firstResentSeqNum, long endResentSeqNum) {

@@ -82,10 +82,11 @@ public final class RecordWriter {
     }
 
     /** Requires cluster version 5. */
-    void appendSuspension(int sessionId) {
+    void appendSuspension(int sessionId, int sessionEpoch) {
         SuspendFirmEncoder request = new SuspendFirmEncoder()
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)
-                .sessionId(sessionId);
+                .sessionId(sessionId)
+                .sessionEpoch(sessionEpoch);
         records.append(buffer, 0, request.limit());
     }
 
