@@ -12,6 +12,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Measuring and injecting faults on one machine](decisions/bench-and-chaos.md)
 - [Cancelled makers](decisions/cancelled-makers.md)
 - [Which replica stops when checksums differ](decisions/checksum-vote.md)
+- [Reconnect timeouts across a clock step](decisions/clock-steps.md)
 - [Every ClOrdID of an order leads to it](decisions/clordid-aliases.md)
 - [Restarting a whole cluster](decisions/cluster-restart.md)
 - [One cost model for each firm](decisions/cost-model.md)
@@ -22,7 +23,9 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Event loop: spin or block](decisions/event-loop.md)
 - [Shortening a failover](decisions/failover.md)
 - [Failure detector](decisions/failure-detector.md)
+- [Fencing a replaced matcher](decisions/fencing.md)
 - [Deciding a FOK order](decisions/fill-or-kill.md)
+- [Suspending a firm whose refusals would fill a storage budget](decisions/firm-suspension.md)
 - [The FIX codec](decisions/fix-codec.md)
 - [Format IDs](decisions/format-ids.md)
 - [A gap in both directions](decisions/gaps-on-both-sides.md)
@@ -30,11 +33,14 @@ One design decision each: the problem, every option with its numbers, and what f
 - [One handover rule](decisions/handover-rule.md)
 - [Held cancels](decisions/held-cancels.md)
 - [The launcher and local nodes](decisions/launcher-and-local-nodes.md)
+- [Leader placement outside the safety code](decisions/leadership-package.md)
+- [Learners](decisions/learners.md)
 - [The leader's bandwidth](decisions/link-compression.md)
 - [Load generator and checker](decisions/load-generator.md)
 - [Log repair](decisions/log-repair.md)
 - [Log storage](decisions/log-storage.md)
 - [Log time](decisions/log-time.md)
+- [Market data: numbers that every learner agrees on](decisions/market-data.md)
 - [Three threads in the matcher](decisions/matcher-threads.md)
 - [The matching engine's data structures](decisions/matching-engine.md)
 - [Optional fields, routing fields and Text(58)](decisions/order-fields.md)
@@ -42,6 +48,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Running the checks in parallel](decisions/parallel-build.md)
 - [Pending notices after a Logon](decisions/pending-notices.md)
 - [Recovery gate](decisions/recovery-gate.md)
+- [What a refused Logon gets](decisions/refused-logons.md)
 - [The replicated log](decisions/replicated-log.md)
 - [Report delivery and flow control at the matcher](decisions/report-delivery.md)
 - [Repairing reports and snapshot images](decisions/report-repair.md)
@@ -54,6 +61,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [A simulator that can be slow](decisions/slow-simulation.md)
 - [Smaller snapshots and faster restarts](decisions/snapshot-compression.md)
 - [Snapshots](decisions/snapshots.md)
+- [Changing the state's layout, and the orders' side table](decisions/state-migration.md)
 - [Memory and disk budgets of the matchers](decisions/storage-budgets.md)
 - [Making the checks strict](decisions/strict-checks.md)
 - [Symbol shards in the match stage](decisions/symbol-shards.md)
@@ -69,9 +77,11 @@ Runs and profiles, the worse ones included.
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
 - [The independent check](measurements/independent-check.md)
+- [Market data: first measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
 - [What limits a failover on separate machines](measurements/separate-machines.md)
+- [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
 - [The fixes at the venue's size](measurements/venue-size-check.md)
 
@@ -81,16 +91,27 @@ Designs that were built and not adopted. Each patch applies to the commit that a
 
 - [late-leader-hedge.patch](experiments/late-leader-hedge.patch)
 - [link-padding.patch](experiments/link-padding.patch)
+- [logon-seeds.patch](experiments/logon-seeds.patch)
 - [orders-ahead-of-records.patch](experiments/orders-ahead-of-records.patch)
 - [snapshot-layers.patch](experiments/snapshot-layers.patch)
+- [symbol-shards.patch](experiments/symbol-shards.patch)
 
 ## Reviews
 
 Models' reviews of designs, proofs and changed tests.
 
+- [Attempts to break the fixes of bugs 113 to 133](reviews/attempts-on-bugs-113-to-133.md)
+- [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
+- [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)
 - [Review of the failover rules](reviews/failover-review.md)
+- [Tests that changed with the Logon rules](reviews/logon-test-changes.md)
+- [Test changes for market data](reviews/market-data-test-changes.md)
+- [Changed tests: membership](reviews/membership-test-changes.md)
 - [Review of two findings of the record checker](reviews/record-checker-review.md)
+- [Test changes for the records and the end of cluster versions 2 and 3](reviews/records-test-changes.md)
+- [Review of the test changes for bugs 113 to 133](reviews/review-of-test-changes-for-bugs-113-to-133.md)
+- [Changed tests of the storage budgets](reviews/storage-test-changes.md)
 - [Reviews of changed tests and of proofs](reviews/test-change-reviews.md)
 
 ## Bugs
@@ -209,12 +230,33 @@ One bug each: its symptom, cause, fix and test.
 - [SendingTime alone decided whether a reset was stale](bugs/bug-110-sending-time-of-resets.md)
 - [Matchers without identity files became another cluster](bugs/bug-111-lost-identity-files.md)
 - [Idle connections stopped a node whose descriptor limit was lowered](bugs/bug-112-descriptor-limit-lowered.md)
+- [`replace-matcher` did not fence the old process](bugs/bug-113-replace-matcher-does-not-fence.md)
+- [Near a storage budget, a resend gap-filled answers that the broker had received](bugs/bug-114-unstored-answers.md)
+- [A Logout or Reject ahead of a gap made QuickFIX C++ skip a fill](bugs/bug-115-logout-skips-report.md)
+- [Old MsgSeqNums passed for a scheduled reset, and resent cancels executed again](bugs/bug-116-old-numbers-pass-for-reset.md)
+- [A ClOrdID that was reused after 380=4 cancelled another order, or got a notice for one](bugs/bug-117-clordid-reused-after-business-reject.md)
+- [A gap-filled cancel executed after a status answer had shown its order open](bugs/bug-118-gap-filled-cancel-executes.md)
+- [Reports directly behind a takeover's reply broke two stock engines](bugs/bug-119-reports-above-takeover-gap.md)
+- [A failover waited for a follower whose catch-up the leader throttled](bugs/bug-121-throttled-catch-up.md)
+- [After an outage, a busy session got only pending notices while its requests executed](bugs/bug-122-busy-session-gets-only-notices.md)
+- [A drop copy's status request called an open order unknown, and its mass status had no routing fields](bugs/bug-123-drop-copy-queries.md)
+- [A fill lacked its pending status after many notices, or after a reset](bugs/bug-124-fill-lacks-pending-status.md)
+- [`export` gave a refused order terms that the broker never sent](bugs/bug-125-export-of-refused-terms.md)
+- [The listed reference price was not in force, and the morning's price was ignored](bugs/bug-126-listed-reference-price.md)
+- [`audit --explain` omitted the wait for the commit](bugs/bug-127-audit-omits-commit-wait.md)
+- [`history outages` showed a recovery of 35 ms for one of 49 s](bugs/bug-128-history-understates-recovery.md)
+- [Old days were wrong with exit code 0, and version 3 reordered held cancels](bugs/bug-129-old-cluster-versions.md)
+- [Bug 130: `local up` and `force-recovery` exit with 0 although no order is accepted](bugs/bug-130-exit-codes-after-forced-recovery.md)
+- [Bug 131: readiness disregards whether a certificate is valid now](bugs/bug-131-certificate-validity.md)
+- [The memory budget ignored a parent cgroup and the tables' handle limits](bugs/bug-132-memory-budget-limits.md)
+- [Bug 133: a host name that resolves to 127.0.1.1](bugs/bug-133-own-host-name-binds-loopback.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)
 - [Intact archive blocks behind more than 512 KiB of damage counted as lost](bugs/bug-archive-search-stops-at-large-gap.md)
 - [`audit --date` splits the chain of a GTC order](bugs/bug-audit-date-splits-chain.md)
 - [`audit` of one order was wrong around a late seal](bugs/bug-audit-estimates-close-time.md)
+- [`audit` printed two numbers for a repeated reject, and exited with 0](bugs/bug-audit-hides-doubt-of-repeated-reject.md)
 - [The live `audit` lost a repeated notice's 97=Y after a second reset](bugs/bug-audit-notice-poss-resend.md)
 - [`audit --date` of earlier cluster versions lacked messages, and exited with 0](bugs/bug-audit-of-earlier-versions-hides-gaps.md)
 - [`audit --date` misjudged the dates around a gateway that was lost at the seal](bugs/bug-audit-of-gateway-lost-at-seal.md)
@@ -272,6 +314,7 @@ One bug each: its symptom, cause, fix and test.
 - [At the storage limit, a replace could not end its order (partly open)](bugs/bug-ending-replace-at-storage-limit.md)
 - [At the storage limit, a replace to CumQty was refused behind an unanswered cancel](bugs/bug-ending-replace-behind-refused-cancel.md)
 - [Without a gateway, the export of a closed day waited silently](bugs/bug-export-waits-without-gateway.md)
+- [The failing seeds of 11ad1b87](bugs/bug-failing-seeds-of-11ad1b87.md)
 - [A failing gateway disk and a stopped gateway pass for an endless outage](bugs/bug-false-outage-without-journal-marks.md)
 - [A gateway's clock that was ahead ended the wait for its held cancels](bugs/bug-fast-clock-ends-wait-for-copies.md)
 - [The refusal of a standby with a fast clock makes a clean move repeat reports (open)](bugs/bug-fast-standby-clock-repeats-reports.md)
@@ -302,6 +345,7 @@ One bug each: its symptom, cause, fix and test.
 - [A healthy cluster gave late responses to requests that crossed a Logout](bugs/bug-late-responses-behind-logout.md)
 - [A burst of late responses disconnected a session of a healthy cluster](bugs/bug-late-responses-exhaust-lease.md)
 - [A leader change restarted the timeout of cancel-on-disconnect](bugs/bug-leader-change-delays-cancel.md)
+- [An early leader change let orders overtake held cancels](bugs/bug-leader-change-lets-orders-overtake-copies.md)
 - [An entry of the leader ended an outage, so new orders overtook held cancels](bugs/bug-leader-entry-ends-outage.md)
 - [A regulatory field with a leading zero was missing from the reports](bugs/bug-leading-zero-drops-regulatory-field.md)
 - [A limit hid the fault of a replace that ends its order](bugs/bug-limit-hides-fault-of-replace.md)
@@ -374,16 +418,15 @@ One bug each: its symptom, cause, fix and test.
 - [A resend never reached the leader while every follower refused it](bugs/bug-resend-never-asks-leader.md)
 - [A drain before an unserved ResendRequest lost fills at the next reset](bugs/bug-resend-request-crosses-drain.md)
 - [A ResendRequest that crossed the Logout of a scheduled reset was ignored](bugs/bug-resend-request-crosses-scheduled-reset.md)
-- [A resent request took a reused ClOrdID, and a cancel ended the wrong order (partly open)](bugs/bug-resend-takes-reused-clordid.md)
+- [A resent request took a reused ClOrdID, and a cancel ended the wrong order](bugs/bug-resend-takes-reused-clordid.md)
 - [At the storage limit, the resend of an applied cancel was refused](bugs/bug-resent-cancel-refused-for-fields.md)
-- [The reject of a resent duplicate lacks its order (open)](bugs/bug-resent-duplicate-lacks-order-id.md)
+- [The reject of a resent duplicate lacks its order](bugs/bug-resent-duplicate-lacks-order-id.md)
 - [A resent Logon or Logout ended every new connection](bugs/bug-resent-logon-locks-out.md)
 - [A resent replace that found no order stays unknown after its gateway's records arrive](bugs/bug-resent-replace-stays-unknown.md)
 - [A cancel reached another order if a resend had reused the ClOrdID of a refused replace](bugs/bug-resent-reuse-keeps-refusal.md)
 - [The reserve file's held cancels overtook those of a lost journal](bugs/bug-reserve-overtakes-lost-journal.md)
 - [The reserve for cancels restricted a firm that held a fifth of the disk budget](bugs/bug-reserve-restricts-light-firm.md)
 - [One firm's reserves took a budget from 85% to 95%](bugs/bug-reserves-exhaust-the-budget.md)
-- [A fill lacks its pending status after a reset on the connection](bugs/bug-124-fill-lacks-pending-status.md)
 - [Failed Logons after a scheduled reset reached the old numbers](bugs/bug-reset-refused-after-failed-logons.md)
 - [Cancel-on-disconnect never fired after a restore from before a retirement](bugs/bug-restore-across-retirement.md)
 - [After a restore from before `add-gateway`, held cancels missed the backup gateway](bugs/bug-restore-forgets-added-gateway.md)
@@ -412,10 +455,12 @@ One bug each: its symptom, cause, fix and test.
 - [The simulation's tests ran out of memory](bugs/bug-simulation-memory.md)
 - [A slow operator host took serving nodes for unreachable](bugs/bug-slow-client-calls-nodes-unreachable.md)
 - [Slow disks kept a leader that had lost a gateway](bugs/bug-slow-disks-keep-cut-off-leader.md)
+- [A leader stays although its link to one follower is too slow for the log (open)](bugs/bug-slow-link-keeps-follower-behind.md)
 - [A follower with a slow link kept a healthy matcher recovering](bugs/bug-slow-source-prolongs-download.md)
 - [A sparse state region took memory that no budget counted](bugs/bug-sparse-region-memory.md)
 - [A stall of a snapshot source was measured as a low rate](bugs/bug-stall-measured-as-slow-source.md)
 - [A short stall restarted a whole snapshot download](bugs/bug-stall-restarts-download.md)
+- [A stalled gateway I/O thread fired cancel-on-disconnect](bugs/bug-stalled-gateway-io-cancels-orders.md)
 - [A stalled event loop fired no alert](bugs/bug-stalled-loop-fires-no-alert.md)
 - [A snapshot download stopped a matcher whose `state/` was on another volume](bugs/bug-state-on-another-volume.md)
 - [System tests with QuickFIX failed at midnight UTC](bugs/bug-stock-engine-tests-at-midnight.md)

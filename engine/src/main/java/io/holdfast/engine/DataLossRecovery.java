@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies a RecordDataLoss. The lost entries have used IDs that this state does not know, and so may an earlier restore of
- * the same backup. The next IDs therefore come from the clock, which rises faster than any counter. See journal/backup.md.
+ * the same backup. The next IDs therefore come from the clock, which rises faster than any counter. See journal/decisions/backup.md.
  */
 final class DataLossRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(DataLossRecovery.class);

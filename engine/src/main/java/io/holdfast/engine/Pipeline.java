@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds entries to the stages, hands their orders to the match thread, and wakes the helpers while there is a backlog. See
- * journal/engine-pipeline.md.
+ * journal/decisions/engine-pipeline.md.
  */
 final class Pipeline {
     static final int NOT_FOUND = -1;

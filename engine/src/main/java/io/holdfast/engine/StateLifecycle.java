@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 /** Holds the current {@link EngineState}, and snapshots, discards and restores it. */
 final class StateLifecycle implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(StateLifecycle.class);
-    /** A session's reports lie far apart, so reading them takes one disk access each. See journal/report-store.md. */
+    /** A session's reports lie far apart, so reading them takes one disk access each. See journal/decisions/report-store.md. */
     private static final int READ_WORKER_COUNT = 4;
 
     /** One compresses less than the image's write rate allows. */

@@ -14,7 +14,7 @@ final class ClassPreloader {
 
     /**
      * The JIT assumes that a class without a loaded subclass has none. Loading one of these later would discard all compiled
-     * code that uses a ByteBuffer or a MemorySegment. See journal/warm-up.md.
+     * code that uses a ByteBuffer or a MemorySegment. See journal/decisions/warm-up.md.
      */
     private static final List<String> JDK_CLASS_NAMES = List.of(
             "jdk.internal.foreign.HeapMemorySegmentImpl$OfByte",

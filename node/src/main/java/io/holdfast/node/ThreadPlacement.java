@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a busy node's threads on their {@link CoreSets}. Otherwise Linux often queues a woken thread behind a running one
- * for milliseconds, even while other cores are idle. See journal/thread-placement.md.
+ * for milliseconds, even while other cores are idle. See journal/decisions/thread-placement.md.
  */
 public final class ThreadPlacement {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);

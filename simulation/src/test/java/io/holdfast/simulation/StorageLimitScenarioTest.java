@@ -16,7 +16,6 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -254,9 +253,7 @@ class StorageLimitScenarioTest {
         venue.simulator.runFor(2 * SECOND_NS);
         List<String> notices = venue.receiveMessages(heavy, 2);
         assertThat(notices).noneMatch(response -> response.contains("|35=j|"));
-        KnownIssue.expectFailure(
-                "the notice of R0",
-                () -> assertThat(notices).as("the notice of R0").hasSize(3));
+        assertThat(notices).hasSize(3);
         venue.cluster.repairAll();
 
         assertThat(venue.receiveMessages(heavy, 3))

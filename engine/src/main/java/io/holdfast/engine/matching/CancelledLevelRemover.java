@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 /**
  * Takes consecutive price levels that a barrier or self-trade prevention cancels out of a book, in one traversal of its
  * trie that reads no order. Their orders stay open until their sweep reports them. See
- * journal/cancelled-makers.md.
+ * journal/decisions/cancelled-makers.md.
  */
 final class CancelledLevelRemover {
     /** Bounds the work of one call. */

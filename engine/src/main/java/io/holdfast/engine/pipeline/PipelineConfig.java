@@ -14,7 +14,7 @@ public record PipelineConfig(
         int threadCount, int groupSize, int groupCount, int minBacklogBytes, int maxStepsPerTask, int maxIdlePolls) {
     public static final int MAX_THREAD_COUNT = 4;
 
-    /** One helper keeps up with all stages. More gain nothing until matching is twice as fast; see journal/engine-pipeline.md. */
+    /** One helper keeps up with all stages. More gain nothing until matching is twice as fast; see journal/decisions/engine-pipeline.md. */
     public static final int MAX_USEFUL_THREAD_COUNT = 2;
 
     public static final PipelineConfig SINGLE_THREAD =

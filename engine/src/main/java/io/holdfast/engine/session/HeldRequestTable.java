@@ -23,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Admits each request once, whether its original, a copy or the broker's resend comes first. A request's identity is its
- * session, its inbound MsgSeqNum, and the numbering between two resets to which that belongs. See journal/held-cancels.md.
+ * session, its inbound MsgSeqNum, and the numbering between two resets to which that belongs. See journal/decisions/held-cancels.md.
  */
 public final class HeldRequestTable {
     /** In place of a maxOrderId: the request has been applied before. */

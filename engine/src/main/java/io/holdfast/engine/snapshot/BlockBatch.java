@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Some blocks of entries on their way to the disk. One thread uses it at a time. */
 final class BlockBatch {
-    /** See journal/snapshot-compression.md. */
+    /** See journal/decisions/snapshot-compression.md. */
     private static final int COMPRESSION_LEVEL = -1;
 
     /** How much a block's payload must stay below its capacity, because a frame can be longer than its content. */

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The file of an obsolete image, which the next image overwrites. Freeing its blocks would delay the log more than writing
- * them does; see journal/restarts.md. Its stale blocks have another log index and write ID. Every method blocks.
+ * them does; see journal/decisions/restarts.md. Its stale blocks have another log index and write ID. Every method blocks.
  */
 public final class SpareImage {
     public static final String PATH = SegmentFormat.DIRECTORY + "/spare.tmp";

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The time in which brokers wait for a whole cluster that has restarted. Every node then runs cold code, so a warm-up would
- * take the cores, and core sets would starve the compilers. See journal/restarts.md.
+ * take the cores, and core sets would starve the compilers. See journal/decisions/restarts.md.
  */
 public final class ClusterRestart {
     /** A node hears from a serving cluster within this time. */

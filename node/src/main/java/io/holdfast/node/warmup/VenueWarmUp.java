@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs simulated brokers through a gateway, with reconnections, leader changes and an outage, so that the JIT compiles
- * a node's code before real brokers, a failover or an outage wait for it. See journal/warm-up.md.
+ * a node's code before real brokers, a failover or an outage wait for it. See journal/decisions/warm-up.md.
  */
 final class VenueWarmUp {
     private static final int MAX_IN_FLIGHT_COUNT = 1024;

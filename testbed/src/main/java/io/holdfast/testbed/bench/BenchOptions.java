@@ -55,7 +55,7 @@ final class BenchOptions {
 
     /**
      * Shortens a run with many restarts. It is off because it hides what a restart costs the brokers; turn it on to
-     * compare failovers alone. See journal/bench-and-chaos.md.
+     * compare failovers alone. See journal/decisions/bench-and-chaos.md.
      */
     @Option(names = "--idle-restart", description = "Suspend the load while a restarted matcher catches up.")
     boolean restartsWithoutLoad;

@@ -12,7 +12,7 @@ import io.holdfast.testbed.driver.PhaseResult;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/** Runs a {@link RateSearch} on the matchers, without gateways and FIX. See journal/matcher-rate.md. */
+/** Runs a {@link RateSearch} on the matchers, without gateways and FIX. See journal/measurements/matcher-rate.md. */
 final class MatcherRateScenario {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the quantities of the books that deep FOK orders have reached. It is a cache outside the replicated state: no
- * result depends on what it holds, and a book without it costs one comparison. See journal/fill-or-kill.md.
+ * result depends on what it holds, and a book without it costs one comparison. See journal/decisions/fill-or-kill.md.
  */
 public final class DepthIndex {
     private static final int RECORD_SIZE = 16;

@@ -11,7 +11,7 @@ import io.holdfast.protocol.ClusterVersion;
 /**
  * Tells whether a session sent a ClOrdID after a held or resent request, which may be applied out of order. A request's
  * <em>position</em> is its session epoch and its inbound MsgSeqNum. It is stored only for a ClOrdID that may have overtaken
- * a request, and whose order's OrderID does not show that. See journal/clordid-aliases.md.
+ * a request, and whose order's OrderID does not show that. See journal/decisions/clordid-aliases.md.
  */
 public final class RequestPositions {
     /** A text takes at least two words, so half of its handle is unique. */
