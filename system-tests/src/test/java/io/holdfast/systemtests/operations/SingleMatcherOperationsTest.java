@@ -126,6 +126,9 @@ class SingleMatcherOperationsTest {
     @Test
     void alertRulesNameOnlyExportedMetrics() throws IOException {
         String exportedText = cluster.readMetrics(MATCHER) + cluster.readMetrics(GATEWAY);
+        try (TestCluster learnerCluster = TestCluster.startWithLearners(1, 1, "", _ -> {})) {
+            exportedText += learnerCluster.readMetrics(NodeId.ofLearner(0));
+        }
 
         assertThat(listMetricNames(exportedText))
                 .containsAll(listMetricNames(Files.readString(Path.of("../deploy/prometheus/alerts.yml"))))
