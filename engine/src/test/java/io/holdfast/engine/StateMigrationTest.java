@@ -94,7 +94,10 @@ class StateMigrationTest {
         restartEngine(layout, takeSnapshot());
         TestSession session = fixture.addSession("F");
         session.logOn(EngineFixture.PRIMARY);
-        session.sendOrders(10_000);
+        // The used bytes exclude the first 128 KiB of each region.
+        for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+            session.sendOrders(10_000);
+        }
         long regionBytes = readImage(takeSnapshot()).getRegion(REMOVED_REGION).getAllocatedBytes();
         assertThat(regionBytes).isGreaterThan(10_000);
         fixture.applyCommands(TestMessages.encodeTick());
