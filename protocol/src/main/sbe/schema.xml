@@ -638,7 +638,7 @@
            description="The monotonic clock of the gateway. The matcher echoes it at once in a MatcherStatus"/>
     <field name="roundTripNs" id="21" type="int64" sinceVersion="3"
            description="The recent time until that echo, or the age of an unanswered status if that is more"/>
-    <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus"/>
+    <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus. Over 150 ms: until the next RequestBatch of an outage's records"/>
     <field name="mayHaveCancels" id="25" type="Flag" sinceVersion="4"
            description="Its registration, a held request or the end of a connection is not committed yet"/>
   </sbe:message>

@@ -112,16 +112,14 @@ class OverdueCancelScenarioTest {
         assertDisconnectPrecedesSells(/* bitsPerSecond= */ 300_000);
     }
 
-    /** Each handover queues the uncommitted records again. Most seeds fail, depending on the order of the leaders. */
+    /** A leadership transfer would queue the uncommitted records again. */
     @Test
-    void appliesADisconnectBehindRetransmittedBatchesFirst() {
+    void appliesADisconnectBehindABacklogOnASlowLinkFirst() {
         maxSellCount = 9000;
 
-        KnownIssue.expectFailure("the fills", () -> {
-            for (seed = 1; seed <= 12; seed++) {
-                assertDisconnectPrecedesSells(/* bitsPerSecond= */ 200_000);
-            }
-        });
+        for (seed = 1; seed <= 12; seed++) {
+            assertDisconnectPrecedesSells(/* bitsPerSecond= */ 200_000);
+        }
     }
 
     private void assertDisconnectPrecedesSells(long bitsPerSecond) {

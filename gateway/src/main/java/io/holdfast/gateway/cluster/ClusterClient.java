@@ -43,6 +43,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    /** The leader waits for an outage's records while batches arrive, which at 200 kbit/s is every 0.7 s. */
+    private static final int MAX_BACKLOG_BATCH_LENGTH = 16 * 1024;
+
     /** More than the order table adds when it rounds a time up. */
     private static final long DAY_START_MARGIN_NS = 1_000;
 
@@ -256,6 +259,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 mayHaveCancels || hasSettlingSessions || records.getUncommittedBytes() > MIN_RECORD_WINDOW_BYTES;
         boolean isStreamComplete = records.isRecovered() && !hasSettlingSessions;
         matchers.setMayHaveCancels(backlog.pollBacklog(hasBacklog, isStreamComplete, isLimitedToRecords));
+        boolean isAfterOutage = getLeaderlessNs() >= Deadlines.OUTAGE_PREPARATION_NS
+                || (matchers.hasOutageBacklog() && (leader == null || isLimitedToRecords));
+        matchers.setOutageBacklog(isAfterOutage && records.getUncommittedBytes() > 0);
     }
 
     public boolean isLimitedToRecords() {
@@ -350,7 +356,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (areRecordsTransmitted) {
             listener.transmitRequests();
         }
-        int sentCount = inFlight.sendBatches(link);
+        int sentCount = matchers.hasOutageBacklog()
+                ? inFlight.sendBatches(link, MAX_BACKLOG_BATCH_LENGTH)
+                : inFlight.sendBatches(link);
         if (sentCount > 0) {
             link.flush();
             lastBatchNs = nowNs;

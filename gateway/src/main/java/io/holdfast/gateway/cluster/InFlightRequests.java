@@ -161,11 +161,16 @@ final class InFlightRequests {
      * one slice, so that the leader applies the oldest requests of all gateways before the newest of any.
      */
     int sendBatches(Link link) {
+        return sendBatches(link, maxBatchLength);
+    }
+
+    /** A batch has at most {@code lengthLimit} bytes, or else one request. */
+    int sendBatches(Link link, int lengthLimit) {
         long firstSentNumber = sentNumber;
         long endNumber = sentNumber < lastRewoundNumber ? Math.min(lastNumber, sentNumber + sliceCount) : lastNumber;
         while (sentNumber < endNumber) {
             long start = getEndPosition(sentNumber);
-            long through = Math.min(findBatchEnd(start), endNumber);
+            long through = Math.min(findBatchEnd(start, Math.min(lengthLimit, maxBatchLength)), endNumber);
             int length = (int) (getEndPosition(through) - start);
             batchEncoder.firstRequestNumber(sentNumber + 1);
             batchHeader.putInt(BATCH_HEADER_LENGTH - RequestBatchEncoder.requestsHeaderLength(), length);
@@ -185,13 +190,13 @@ final class InFlightRequests {
         }
     }
 
-    private long findBatchEnd(long startPosition) {
-        long limit = startPosition + maxBatchLength - BATCH_HEADER_LENGTH;
+    private long findBatchEnd(long startPosition, int lengthLimit) {
+        long limit = startPosition + lengthLimit - BATCH_HEADER_LENGTH;
         if (bytes.getTail() <= limit) {
             return lastNumber;
         }
         long through = sentNumber + 1;
-        while (getEndPosition(through + 1) <= limit) {
+        while (through < lastNumber && getEndPosition(through + 1) <= limit) {
             through++;
         }
         return through;

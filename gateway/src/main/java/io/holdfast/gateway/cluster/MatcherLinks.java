@@ -18,6 +18,9 @@ final class MatcherLinks {
     /** While requests flow, the matchers must notice a slow or broken link before the brokers do. */
     private static final long BUSY_STATUS_INTERVAL_NS = 10_000_000L;
 
+    /** What a status announces while the next one may have to wait behind the records of an outage. */
+    private static final long BACKLOG_STATUS_INTERVAL_NS = 1_000_000_000L;
+
     /** A candidate may fail before anybody learns of its term, and the leader then goes on. */
     private static final long MAX_CANDIDATE_SILENCE_NS = 3 * BUSY_STATUS_INTERVAL_NS;
 
@@ -30,6 +33,7 @@ final class MatcherLinks {
     private boolean isStatusDue;
     private boolean mayHaveCancels = true;
     private boolean isTransmissionStalled;
+    private boolean hasOutageBacklog;
     private long statusSentNs;
     private long statusIntervalNs = IDLE_STATUS_INTERVAL_NS;
     private int readCursor;
@@ -53,6 +57,15 @@ final class MatcherLinks {
     /** A gateway that cannot transmit reports that it hears no matcher, so that the leader fires its cancel-on-disconnect. */
     void setTransmissionStalled(boolean isTransmissionStalled) {
         this.isTransmissionStalled = isTransmissionStalled;
+    }
+
+    /** Such a backlog would delay the statuses to any leader, so they give no reason for a leadership transfer. */
+    void setOutageBacklog(boolean hasOutageBacklog) {
+        this.hasOutageBacklog = hasOutageBacklog;
+    }
+
+    boolean hasOutageBacklog() {
+        return hasOutageBacklog;
     }
 
     CommitWitness getWitness() {
@@ -166,8 +179,8 @@ final class MatcherLinks {
                     .isRegistered(Messages.toFlag(witness.isComplete()))
                     .hearsMatcher(Messages.toFlag(matcher.isHeard(nowNs) && !isTransmissionStalled))
                     .sentTimeNs(nowNs)
-                    .roundTripNs(matcher.roundTrip.getDelayNs(nowNs))
-                    .intervalNs(statusIntervalNs)
+                    .roundTripNs(hasOutageBacklog ? 0 : matcher.roundTrip.getDelayNs(nowNs))
+                    .intervalNs(hasOutageBacklog ? BACKLOG_STATUS_INTERVAL_NS : statusIntervalNs)
                     .mayHaveCancels(Messages.toFlag(mayHaveCancels))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());

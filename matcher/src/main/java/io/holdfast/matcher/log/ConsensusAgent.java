@@ -14,9 +14,11 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.ring.MessageRing;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import org.agrona.DirectBuffer;
 
 /** Runs the log between the gateways' I/O and the engine, and waits for neither. */
@@ -112,9 +114,14 @@ public final class ConsensusAgent implements Agent {
     private final class GatewayEvents implements CommandChannel.Handler {
         private final MessageHeaderDecoder header = new MessageHeaderDecoder();
         private final GatewayStatusDecoder status = new GatewayStatusDecoder();
+        private final RequestBatchDecoder batch = new RequestBatchDecoder();
 
         @Override
         public void onCommand(DirectBuffer buffer, int offset, int length) {
+            if (Messages.getTemplateId(buffer, offset) == RequestBatchDecoder.TEMPLATE_ID) {
+                liveness.recordBatch(
+                        batch.wrapAndApplyHeader(buffer, offset, header).clientId());
+            }
             proposer.addGatewayCommand(buffer, offset, length);
         }
 

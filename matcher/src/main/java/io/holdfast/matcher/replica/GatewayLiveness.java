@@ -113,7 +113,20 @@ public final class GatewayLiveness {
 
     public void setReachable(int clientId, boolean isReachable) {
         trackGateway(clientId);
-        reachableUntilNs[clientId] = isReachable ? runningTimeNs + REACHABLE_TIMEOUT_NS : 0;
+        long timeoutNs = hasOutageBacklog(clientId) ? statusIntervalsNs[clientId] : REACHABLE_TIMEOUT_NS;
+        reachableUntilNs[clientId] = isReachable ? runningTimeNs + timeoutNs : 0;
+    }
+
+    /** While a gateway's statuses wait behind the records of an outage, its batches replace them. */
+    public void recordBatch(int clientId) {
+        if (clientId >= 0 && isReachable(clientId) && hasOutageBacklog(clientId)) {
+            recordMessage(clientId);
+            setReachable(clientId, true);
+        }
+    }
+
+    private boolean hasOutageBacklog(int clientId) {
+        return statusIntervalsNs[clientId] > REACHABLE_TIMEOUT_NS;
     }
 
     public boolean isReachable(int clientId) {
@@ -151,6 +164,7 @@ public final class GatewayLiveness {
     /** A release whose status lacks the round trip and the interval gives negative values, and then adds no delay. */
     public void recordStatus(int clientId, GatewayStatusDecoder status) {
         recordMessage(clientId);
+        statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;
         setReachable(clientId, status.hearsMatcher() == Flag.TRUE);
         if (!isReachable(clientId)) {
             inputLossTimesNs.putIfAbsent(clientId, runningTimeNs);
@@ -159,7 +173,6 @@ public final class GatewayLiveness {
         witnessedIndexes.put(clientId, Math.max(0, status.witnessedIndex()));
         idsWithCancels.set(clientId, status.mayHaveCancels() == Flag.TRUE);
         roundTripsNs[clientId] = Math.clamp(status.roundTripNs(), 0, MAX_ROUND_TRIP_NS);
-        statusIntervalsNs[clientId] = status.intervalNs() > 0 ? status.intervalNs() : REACHABLE_TIMEOUT_NS;
     }
 
     /** Returns the longest round trip to a reachable gateway. An overdue status counts like an unfinished one. */
