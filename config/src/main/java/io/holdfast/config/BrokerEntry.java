@@ -23,6 +23,26 @@ public record BrokerEntry(
                 senderCompId, targetCompId, firm, gateway, host, port, backupHost, backupPort, username, newPassword);
     }
 
+    public BrokerEntry withBackup(GatewayConfig backup) {
+        return new BrokerEntry(
+                senderCompId,
+                targetCompId,
+                firm,
+                gateway,
+                host,
+                port,
+                backup.host(),
+                backup.fixPort(),
+                username,
+                password);
+    }
+
+    public OptionalInt findPrimaryIndex(List<GatewayConfig> gateways) {
+        return IntStream.range(0, gateways.size())
+                .filter(index -> NodeId.ofGateway(index).toString().equalsIgnoreCase(gateway))
+                .findFirst();
+    }
+
     /** Returns nothing if the backup address is that of no gateway, or of a retired one. */
     public OptionalInt findBackupIndex(List<GatewayConfig> gateways) {
         return IntStream.range(0, gateways.size())
@@ -33,18 +53,16 @@ public record BrokerEntry(
 
     /** Returns where this session logs on once it has left {@code current}, or nothing if this row does not tell. */
     public Optional<NodeId> findOtherGateway(List<GatewayConfig> gateways, NodeId current) {
-        IntStream primary = IntStream.range(0, gateways.size())
-                .filter(index -> NodeId.ofGateway(index).toString().equalsIgnoreCase(gateway));
-        return IntStream.concat(primary, findBackupIndex(gateways).stream())
+        return IntStream.concat(findPrimaryIndex(gateways).stream(), findBackupIndex(gateways).stream())
                 .filter(index -> index != current.index())
                 .mapToObj(NodeId::ofGateway)
                 .findFirst();
     }
 
-    /** Returns this session at the gateway {@code gatewayIndex}, with the next one that is not retired as its backup. */
+    /** Returns this session at the gateway {@code gatewayIndex}, with the backup that {@link GatewayBackups} chooses. */
     public BrokerEntry withPrimary(List<GatewayConfig> gateways, int gatewayIndex) {
         GatewayConfig primary = gateways.get(gatewayIndex);
-        GatewayConfig backup = gateways.get(GatewayConfig.toGatewaySet(gateways).findNextMember(gatewayIndex));
+        GatewayConfig backup = gateways.get(new GatewayBackups(gateways).findBackup(gatewayIndex));
         return new BrokerEntry(
                 senderCompId,
                 targetCompId,

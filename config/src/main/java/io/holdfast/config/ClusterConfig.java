@@ -160,6 +160,10 @@ public record ClusterConfig(
                 newMaxClusterVersion);
     }
 
+    public Sites createSites() {
+        return new Sites(this);
+    }
+
     public GatewaySet getGatewaySet() {
         return GatewayConfig.toGatewaySet(gateways);
     }

@@ -2,6 +2,7 @@ package io.holdfast.config;
 
 import io.holdfast.platform.NodeId;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses of one learner. Operator commands dial {@code adminPort}, and subscribers {@code fixPort} and {@code
@@ -9,11 +10,28 @@ import java.net.InetSocketAddress;
  * 0, which turns it off.
  *
  * @param id the IDs of the learners may have gaps, because one is removed by deleting its table
+ * @param site null if the learner is a site of its own
  */
 public record LearnerConfig(
-        int id, String host, String bindHost, int adminPort, int fixPort, int binaryPort, int metricsPort) {
+        int id,
+        String host,
+        String bindHost,
+        int adminPort,
+        int fixPort,
+        int binaryPort,
+        int metricsPort,
+        @Nullable String site) {
     /** Every ID is below it. */
     public static final int MAX_COUNT = 16;
+
+    public LearnerConfig(
+            int id, String host, String bindHost, int adminPort, int fixPort, int binaryPort, int metricsPort) {
+        this(id, host, bindHost, adminPort, fixPort, binaryPort, metricsPort, /* site= */ null);
+    }
+
+    public LearnerConfig withSite(@Nullable String newSite) {
+        return new LearnerConfig(id, host, bindHost, adminPort, fixPort, binaryPort, metricsPort, newSite);
+    }
 
     public NodeId getNodeId() {
         return NodeId.ofLearner(id);

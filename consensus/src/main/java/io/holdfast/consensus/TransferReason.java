@@ -6,6 +6,7 @@ public enum TransferReason {
     SNAPSHOT("its snapshot is due"),
     GATEWAY_REACH("another member reaches more gateways"),
     MEMBER_REACH("another member reaches more members"),
+    SITE("its site has no gateway"),
     GATEWAY_DELAY("its round trip to a gateway is long"),
     MAJORITY_DELAY("its round trip to a majority is long"),
     DISK_DELAY("its disk is slow"),

@@ -1,11 +1,12 @@
 package io.holdfast.control;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.Sites;
 import io.holdfast.platform.NodeId;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Resolves node names such as {@code matcher-2} against a configuration. */
+/** Resolves the names of sites, and of nodes such as {@code matcher-2}, against a configuration. */
 public final class NodeNames {
     private NodeNames() {}
 
@@ -15,6 +16,20 @@ public final class NodeNames {
 
     public static NodeId parseNode(ClusterConfig config, NodeId.Kind kind, String name) {
         return findNode(config.listNodes(kind), name);
+    }
+
+    /** Returns the nodes of the site {@code name}. */
+    public static List<NodeId> parseSite(Sites sites, String name) {
+        List<NodeId> nodes = sites.listNodes(name);
+        if (nodes.isEmpty()) {
+            throw new CommandException(
+                    CommandException.INVALID_INPUT,
+                    "the site '" + name + "' is not "
+                            + (sites.listNames().isEmpty()
+                                    ? "in cluster.toml"
+                                    : "one of " + String.join(", ", sites.listNames())));
+        }
+        return nodes;
     }
 
     private static NodeId findNode(List<NodeId> nodes, String name) {

@@ -132,14 +132,7 @@ public final class GatewayNode implements Agent {
                 new HeldReserve(environment, records, reserveBytes),
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(
-                environment,
-                matcherCount,
-                config.getGatewaySet(),
-                client,
-                records,
-                copySender,
-                this::pollUnansweredInput);
+        copyLinks = new CopyLinks(environment, config, client, records, copySender, this::pollUnansweredInput);
         peerLinks = new PeerLossReporter(
                 copyLinks, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
         membership = new MembershipView(

@@ -185,7 +185,8 @@ public final class MatcherNode implements Agent {
                 origin == DataDirectory.Origin.FORMATTED,
                 RaftConfig.Timing.ofMinTimeout(
                         config.matcherSettings().minFailureTimeout().toNanos()),
-                options.logSizes());
+                options.logSizes(),
+                config.createSites().getPreferredLeaderSet());
     }
 
     private ChildLoop createLoop(String name, MatcherOptions options) {

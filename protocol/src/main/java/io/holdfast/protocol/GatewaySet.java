@@ -56,26 +56,9 @@ public record GatewaySet(int idCount, BitSet retiredIds) {
         return (int) streamMembers().count();
     }
 
-    /** Returns the member after {@code id}, which is the backup of its sessions, or {@code id} if there is no other. */
-    public int findNextMember(int id) {
-        return findNeighbor(id, 1);
-    }
-
-    public int findPreviousMember(int id) {
-        return findNeighbor(id, -1);
-    }
-
     public GatewaySet mergeWith(GatewaySet other) {
         BitSet union = (BitSet) retiredIds.clone();
         union.or(other.retiredIds);
         return new GatewaySet(Math.max(idCount, other.idCount), union);
-    }
-
-    private int findNeighbor(int id, int direction) {
-        return IntStream.range(1, idCount)
-                .map(distance -> Math.floorMod(id + direction * distance, idCount))
-                .filter(other -> !isRetired(other))
-                .findFirst()
-                .orElse(id);
     }
 }

@@ -83,16 +83,14 @@ public final class ClusterArchive implements Archive {
                     reclaimedSet | other.reclaimedSet);
         }
 
-        /** Tells whether the day has a copy, but none on a majority without {@code matcher}. */
-        boolean needsMatcher(Membership membership, NodeId matcher) {
+        /** Tells whether the day has a copy, but none on a majority without {@code matcherSet}. */
+        boolean needsMatchers(Membership membership, int matcherSet) {
             int holderSet = holders.stream()
                     .mapToInt(holder -> Membership.toSet(holder.index()))
                     .sum();
             // If every copy is damaged, no repair may ever end, and each is still worth keeping.
             int countedSet = holderSet == damagedSet ? holderSet : holderSet & ~damagedSet;
-            return !isRemoved
-                    && countedSet != 0
-                    && !membership.isQuorum(countedSet & ~Membership.toSet(matcher.index()));
+            return !isRemoved && countedSet != 0 && !membership.isQuorum(countedSet & ~matcherSet);
         }
     }
 
@@ -133,10 +131,10 @@ public final class ClusterArchive implements Archive {
         return lastListing;
     }
 
-    /** Names a day that would be left on less than a majority if {@code matcher} lost its disk. */
-    public Optional<String> findStopObstacle(Membership membership, NodeId matcher) {
+    /** Names a day that would be left on less than a majority if {@code matcherSet} lost their disks. */
+    public Optional<String> findStopObstacle(Membership membership, int matcherSet) {
         return listDays().stream()
-                .filter(day -> day.needsMatcher(membership, matcher))
+                .filter(day -> day.needsMatchers(membership, matcherSet))
                 .findFirst()
                 .map(day -> "only " + day.holders + " have archived " + day.file.date()
                         + (day.damagedSet == 0 ? "" : ", with damage on " + Membership.formatSet(day.damagedSet))

@@ -35,7 +35,7 @@ class ClusterArchiveTest {
 
     private static List<Integer> listNeededMatchers(ClusterArchive.Day day) {
         return Stream.of(0, 1, 2)
-                .filter(index -> day.needsMatcher(MEMBERSHIP, NodeId.ofMatcher(index)))
+                .filter(index -> day.needsMatchers(MEMBERSHIP, Membership.toSet(index)))
                 .toList();
     }
 

@@ -102,7 +102,9 @@ final class ReplacementSchedule {
         simulation.report.addCount("operation replace", 1);
         simulation.report.printTrace(() -> "OPERATION replace: " + old.id);
         String host = listedMatchers.get(index).host();
-        listedMatchers.set(index, new MatcherConfig(host, host, 110 + oldMatchers.size(), 0, oldMatchers.size()));
+        listedMatchers.set(
+                index,
+                new MatcherConfig(host, host, 110 + oldMatchers.size(), 0, oldMatchers.size(), /* site= */ null));
         MatcherMember replacement = cluster.replaceMatcher(old);
         network.partitionMember(replacement, cutOffMembers, UNTIL_HEALED_NS);
         publishAddresses();

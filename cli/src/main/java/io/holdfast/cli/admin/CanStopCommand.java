@@ -2,7 +2,9 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ConfigException;
+import io.holdfast.config.GatewayBackups;
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.Sites;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.CommandException;
@@ -12,10 +14,10 @@ import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.SessionInfo;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.GatewaySet;
 import io.holdfast.records.ClusterArchive;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,36 +26,46 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code holdfast can-stop}. */
 @Command(
         name = "can-stop",
-        description = "Exit with 0 if a node can be stopped now without an outage, and otherwise with 4.")
+        description = "Exit with 0 if a node or a site can be stopped now without an outage, and otherwise with 4.")
 public final class CanStopCommand extends AdminCommand {
     /** Outlasts a leader change, which is normal and no reason to refuse. */
     private static final Duration SETTLE_TIMEOUT = Duration.ofMillis(500);
 
-    @Parameters(paramLabel = "NODE", description = "For example matcher-2 or gateway-0.")
-    private String nodeName = "";
+    @Parameters(paramLabel = "NODE|SITE", description = "For example matcher-2, gateway-0 or the name of a site.")
+    private String name = "";
 
     @Override
     void runCommand(ClusterFile file, OperatorClient client) {
-        NodeId node = NodeNames.parseNode(file.config(), nodeName);
+        Sites sites = file.config().createSites();
+        boolean isSite = !sites.listNames().isEmpty() && Sites.isValidName(name);
+        List<NodeId> nodes =
+                isSite ? NodeNames.parseSite(sites, name) : List.of(NodeNames.parseNode(file.config(), name));
+        String subject = isSite ? name : nodes.getFirst().toString();
         Optional<String> obstacle =
-                Polling.pollUntil(() -> findObstacle(file, client, node), Optional::isEmpty, SETTLE_TIMEOUT);
+                Polling.pollUntil(() -> findObstacle(file, client, nodes), Optional::isEmpty, SETTLE_TIMEOUT);
         if (obstacle.isPresent()) {
             throw new CommandException(
-                    CommandException.REFUSED, node + " cannot be stopped now: " + obstacle.orElseThrow());
+                    CommandException.REFUSED,
+                    (isSite ? "site " : "") + subject + " cannot be stopped now: " + obstacle.orElseThrow());
         }
         output.printResult(
-                node + (node.kind() == NodeId.Kind.GATEWAY ? " can be drained and stopped." : " can be stopped."),
-                new Row().addValue("node", node.toString()).addValue("can_stop", true));
+                (isSite ? "Site " : "")
+                        + subject
+                        + (listGateways(nodes).isEmpty() ? " can be stopped." : " can be drained and stopped."),
+                new Row().addValue(isSite ? "site" : "node", subject).addValue("can_stop", true));
     }
 
-    private static Optional<String> findObstacle(ClusterFile file, OperatorClient client, NodeId node) {
-        if (node.kind() == NodeId.Kind.LEARNER) {
+    private static Optional<String> findObstacle(ClusterFile file, OperatorClient client, List<NodeId> nodes) {
+        int matcherSet = Membership.toSet(nodes);
+        List<NodeId> gateways = listGateways(nodes);
+        if (matcherSet == 0 && gateways.isEmpty()) {
             return Optional.empty();
         }
         ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
@@ -61,17 +73,38 @@ public final class CanStopCommand extends AdminCommand {
         if (leader == null) {
             return Optional.of("there is no leader");
         }
-        if (node.kind() == NodeId.Kind.MATCHER) {
-            Membership membership = new Membership(file.config().matchers().size());
-            // The followers are compared with the leader's earlier status, which a healthy one has reached by now.
-            return checkMatcher(membership, client.queryMatchers(), leader, node)
-                    .or(() -> new ClusterArchive(client).findStopObstacle(membership, node));
+        Membership membership = new Membership(file.config().matchers().size());
+        // The followers are compared with the leader's earlier status, which a healthy one has reached by now.
+        Optional<String> obstacle = matcherSet == 0
+                ? Optional.empty()
+                : checkMatchers(membership, client.queryMatchers(), leader, matcherSet)
+                        .or(() -> new ClusterArchive(client).findStopObstacle(membership, matcherSet));
+        if (obstacle.isPresent() || gateways.isEmpty()) {
+            return obstacle;
         }
-        List<String> sessionNames = client.listSessions().stream()
-                .filter(session -> session.isLoggedOn() && node.equals(session.owner()))
+        List<SessionInfo> sessions = client.listSessions();
+        List<BrokerEntry> brokers = readBrokersIfPossible(file);
+        return gateways.stream()
+                .flatMap(gateway -> checkGateway(
+                        file.config().gateways(),
+                        status,
+                        gateway,
+                        gateways,
+                        listSessionNames(sessions, gateway),
+                        brokers)
+                        .stream())
+                .findFirst();
+    }
+
+    private static List<NodeId> listGateways(List<NodeId> nodes) {
+        return nodes.stream().filter(node -> node.kind() == NodeId.Kind.GATEWAY).toList();
+    }
+
+    private static List<String> listSessionNames(List<SessionInfo> sessions, NodeId gateway) {
+        return sessions.stream()
+                .filter(session -> session.isLoggedOn() && gateway.equals(session.owner()))
                 .map(session -> session.definition().senderCompId())
                 .toList();
-        return checkGateway(file.config().gateways(), status, node, sessionNames, readBrokersIfPossible(file));
     }
 
     /** The file holds passwords, so an operator may lack it or the right to read it. Without rows the check is stricter. */
@@ -83,8 +116,8 @@ public final class CanStopCommand extends AdminCommand {
         }
     }
 
-    static Optional<String> checkMatcher(
-            Membership membership, ClusterStatus status, NodeStatus leader, NodeId matcher) {
+    static Optional<String> checkMatchers(
+            Membership membership, ClusterStatus status, NodeStatus leader, int stoppedSet) {
         int currentSet = status.nodes().stream()
                 .filter(node -> node.isMatcher()
                         && node.isServing()
@@ -93,7 +126,7 @@ public final class CanStopCommand extends AdminCommand {
                 .mapToInt(node -> Membership.toSet(node.node().index()))
                 .sum();
         int healthySet = currentSet & leader.healthyMatcherSet();
-        if (membership.isQuorum(healthySet & ~Membership.toSet(matcher.index()))) {
+        if (membership.isQuorum(healthySet & ~stoppedSet)) {
             return Optional.empty();
         }
         int unhealthySet = membership.getComplement(healthySet);
@@ -109,24 +142,25 @@ public final class CanStopCommand extends AdminCommand {
                         && matcher.appliedIndex() >= leader.appliedIndex());
     }
 
-    /** {@code sessionNames} are those that are logged on at {@code gateway}. An unreachable gateway may still serve them. */
+    /** {@code sessionNames} are those that are logged on at {@code gateway}. An unreachable gateway may still serve them. {@code stoppedGateways} include it. */
     static Optional<String> checkGateway(
             List<GatewayConfig> gateways,
             ClusterStatus status,
             NodeId gateway,
+            List<NodeId> stoppedGateways,
             List<String> sessionNames,
             List<BrokerEntry> brokers) {
-        GatewaySet members = GatewayConfig.toGatewaySet(gateways);
-        if (members.countMembers() == 1) {
-            return Optional.of("it is the only gateway");
+        if (GatewayConfig.toGatewaySet(gateways).countMembers() == stoppedGateways.size()) {
+            return Optional.of(stoppedGateways.size() == 1 ? "it is the only gateway" : "it has every gateway");
         }
         NodeStatus own = status.getNode(gateway);
         if (own.isDraining() && own.sessionCount() == 0) {
             return Optional.empty();
         }
-        Set<NodeId> requiredGateways = new HashSet<>(List.of(
-                NodeId.ofGateway(members.findNextMember(gateway.index())),
-                NodeId.ofGateway(members.findPreviousMember(gateway.index()))));
+        Set<NodeId> requiredGateways = new GatewayBackups(gateways)
+                .streamPartners(gateway.index())
+                .mapToObj(NodeId::ofGateway)
+                .collect(Collectors.toCollection(HashSet::new));
         Set<String> unknownNames = new TreeSet<>(sessionNames);
         for (BrokerEntry broker : brokers) {
             boolean isLoggedOn = unknownNames.contains(broker.senderCompId());
@@ -136,15 +170,20 @@ public final class CanStopCommand extends AdminCommand {
                         + "; run 'holdfast sessions move " + broker.senderCompId() + " " + gateway
                         + "', and send the broker its new backup address");
             }
+            Optional<NodeId> otherGateway = broker.findOtherGateway(gateways, gateway);
+            if (isLoggedOn && otherGateway.filter(stoppedGateways::contains).isPresent()) {
+                return Optional.of("it has both addresses of " + broker.senderCompId() + " in " + BrokersFile.FILE_NAME
+                        + "; run 'holdfast sessions assign-backups', and send the brokers their new backup addresses");
+            }
             if (isLoggedOn || isPrimary) {
-                broker.findOtherGateway(gateways, gateway).ifPresent(other -> {
+                otherGateway.ifPresent(other -> {
                     requiredGateways.add(other);
                     unknownNames.remove(broker.senderCompId());
                 });
             }
         }
         return status.listGateways().stream()
-                .filter(other -> !other.node().equals(gateway) && !other.acceptsLogons())
+                .filter(other -> !stoppedGateways.contains(other.node()) && !other.acceptsLogons())
                 .filter(other -> requiredGateways.contains(other.node()) || !unknownNames.isEmpty())
                 .findFirst()
                 .map(other -> (requiredGateways.contains(other.node())

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +53,9 @@ public final class LearnerCommands {
 
         @Option(names = "--metrics-port", paramLabel = "PORT", description = PORT_DESCRIPTION)
         private @Nullable Integer metricsPort;
+
+        @Mixin
+        private final SiteOption site = new SiteOption();
 
         @Override
         boolean needsConfigLock() {
@@ -94,7 +98,8 @@ public final class LearnerCommands {
                     Objects.requireNonNullElse(adminPort, defaults.adminPort()),
                     Objects.requireNonNullElse(fixPort, defaults.fixPort()),
                     Objects.requireNonNullElse(binaryPort, defaults.binaryPort()),
-                    Objects.requireNonNullElse(metricsPort, defaults.metricsPort()));
+                    Objects.requireNonNullElse(metricsPort, defaults.metricsPort()),
+                    site.findName());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.BrokerEntry;
+import io.holdfast.config.GatewayBackups;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +54,9 @@ public final class MembershipCommands {
         @Option(names = "--metrics-port", paramLabel = "PORT", description = "By default the last gateway's plus 1.")
         private @Nullable Integer metricsPort;
 
+        @Mixin
+        private final SiteOption site = new SiteOption();
+
         @Override
         boolean needsConfigLock() {
             return true;
@@ -66,7 +71,8 @@ public final class MembershipCommands {
                     Objects.requireNonNullElse(fixPort, last.fixPort() + 1),
                     Objects.requireNonNullElse(adminPort, last.adminPort() + 1),
                     Objects.requireNonNullElse(metricsPort, last.metricsPort() == 0 ? 0 : last.metricsPort() + 1),
-                    /* isRetired= */ false);
+                    /* isRetired= */ false,
+                    site.findName());
             NodeId gateway = NodeId.ofGateway(file.config().gateways().size());
             KeyFiles keys = file.keyFiles();
             boolean needsKey = !keys.readCredentials().isEmpty();
@@ -156,8 +162,7 @@ public final class MembershipCommands {
                             gateways,
                             isPrimary
                                     ? broker.findBackupIndex(gateways)
-                                            .orElse(GatewayConfig.toGatewaySet(gateways)
-                                                    .findNextMember(retired.index()))
+                                            .orElse(new GatewayBackups(gateways).findBackup(retired.index()))
                                     : NodeNames.parseNode(file.config(), broker.gateway())
                                             .index()));
                 } else {

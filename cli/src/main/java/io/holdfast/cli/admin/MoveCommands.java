@@ -2,6 +2,8 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ConfigException;
+import io.holdfast.config.GatewayBackups;
+import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.CommandException;
@@ -12,6 +14,7 @@ import io.holdfast.control.operator.SessionMoves;
 import io.holdfast.control.operator.SessionMoves.Move;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -137,6 +140,41 @@ public final class MoveCommands {
                             .addValue("sender_comp_id", senderCompId)
                             .addValue("gateway", broker.gateway())
                             .addValue("logged_out", !moves.isEmpty()));
+        }
+    }
+
+    @Command(
+            name = "assign-backups",
+            description = "Give each session in brokers.csv whose addresses are at one site a backup at another.")
+    static final class AssignBackups extends AdminCommand {
+        @Override
+        boolean needsConfigLock() {
+            return true;
+        }
+
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            client.refuseReadOnlyRole("assigning backup addresses");
+            List<GatewayConfig> gateways = file.config().gateways();
+            GatewayBackups backups = new GatewayBackups(gateways);
+            List<BrokerEntry> brokers = new ArrayList<>(file.readBrokers());
+            List<Row> changes = new ArrayList<>();
+            for (int index = 0; index < brokers.size(); index++) {
+                BrokerEntry broker = brokers.get(index);
+                if (backups.needsOtherBackup(broker)) {
+                    BrokerEntry changed = broker.withBackup(gateways.get(
+                            backups.findBackup(broker.findPrimaryIndex(gateways).orElseThrow())));
+                    brokers.set(index, changed);
+                    changes.add(new Row()
+                            .addValue("sender_comp_id", changed.senderCompId())
+                            .addValue("backup_host", changed.backupHost())
+                            .addValue("backup_port", changed.backupPort()));
+                }
+            }
+            if (!changes.isEmpty()) {
+                BrokersFile.writeBrokers(file.getBrokersPath(), brokers);
+            }
+            output.printRows(changes);
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,6 +34,9 @@ public final class ReplaceMatcherCommand extends AdminCommand {
 
     @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host, or the same one.")
     private String host = "";
+
+    @Mixin
+    private final SiteOption site = new SiteOption();
 
     @Override
     boolean needsConfigLock() {
@@ -57,7 +61,7 @@ public final class ReplaceMatcherCommand extends AdminCommand {
                 .filter(node -> !node.equals(matcher))
                 .toList();
         long generation = runningGeneration.orElseGet(fencing::createGeneration);
-        Broadcast broadcast = file.replaceMatcher(matcher.index(), host, generation, () -> {
+        Broadcast broadcast = file.replaceMatcher(matcher.index(), host, site.findName(), generation, () -> {
             if (runningGeneration.isEmpty()) {
                 fencing.fenceMatcher(matcher, generation, findLeaderWithout(client, membership, matcher));
             }

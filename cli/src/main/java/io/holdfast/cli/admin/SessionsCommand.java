@@ -49,7 +49,8 @@ import picocli.CommandLine.Parameters;
             SessionsCommand.Rekey.class,
             SessionsCommand.SetSequence.class,
             MoveCommands.MoveSession.class,
-            MoveCommands.Rebalance.class
+            MoveCommands.Rebalance.class,
+            MoveCommands.AssignBackups.class
         })
 public final class SessionsCommand {
     private SessionsCommand() {}

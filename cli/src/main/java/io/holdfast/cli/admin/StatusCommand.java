@@ -59,7 +59,7 @@ public final class StatusCommand extends AdminCommand {
         long remainingMs =
                 REPLY_DEADLINE_UPTIME_MS - ManagementFactory.getRuntimeMXBean().getUptime();
         long timeoutMs = Math.clamp(remainingMs, MIN_TIMEOUT_MS, OperatorClient.STATUS_TIMEOUT.toMillis());
-        StatusView view = new StatusView();
+        StatusView view = new StatusView(file.config().createSites());
         printStatus(view, client, client.getStatus(Duration.ofMillis(timeoutMs)));
         while (isWatching) {
             Polling.sleepFor(WATCH_INTERVAL);

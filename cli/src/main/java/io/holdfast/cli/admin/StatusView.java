@@ -2,6 +2,7 @@ package io.holdfast.cli.admin;
 
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
+import io.holdfast.config.Sites;
 import io.holdfast.control.Output;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.ClusterStatus;
@@ -9,6 +10,7 @@ import io.holdfast.control.operator.NodeStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive status samples into output. The order rate needs more than one sample. */
@@ -16,12 +18,17 @@ final class StatusView {
     private static final int MAX_INCIDENT_COUNT = 5;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
+    private final Sites sites;
     private List<Row> outages = List.of();
     private List<Row> failovers = List.of();
     private ClusterStatus status = new ClusterStatus(List.of());
     private long sampleTimeNs;
 
     private @Nullable Long requestsPerSecond;
+
+    StatusView(Sites sites) {
+        this.sites = sites;
+    }
 
     void addSample(ClusterStatus sample, long nowNs) {
         Optional<NodeStatus> previousLeader = status.findLeader();
@@ -50,6 +57,7 @@ final class StatusView {
                         status.findLeader().map(NodeStatus::activeVersion).orElse(null))
                 .addValue("sessions", countSessions())
                 .addValue("requests_per_second", requestsPerSecond)
+                .addValue("warnings", listWarnings())
                 .addRows("nodes", listNodeRows())
                 .addRows("outages", outages)
                 .addRows("failovers", failovers);
@@ -64,7 +72,12 @@ final class StatusView {
                         .map(leader -> ", cluster version " + leader.activeVersion())
                         .orElse("") + "\n\n"
                 + Output.formatTable(listNodeRows())
+                + listWarnings().stream().map(warning -> "\n\n" + warning).collect(Collectors.joining())
                 + formatSection("Recent outages", outages) + formatSection("Recent failovers", failovers);
+    }
+
+    private List<String> listWarnings() {
+        return sites.findMajorityWarning().stream().toList();
     }
 
     private static String formatSection(String title, List<Row> rows) {
@@ -103,6 +116,7 @@ final class StatusView {
                 .addValue("p50_ms", isLiveGateway ? toMillis(node.latencyP50Ns()) : null)
                 .addValue("p99_ms", isLiveGateway ? toMillis(node.latencyP99Ns()) : null)
                 .addValue("failovers", isLiveGateway ? node.failoverCount() : null)
+                .addValue("site", sites.findName(node.node()))
                 .addValue("note", node.isDraining() ? "draining" : node.note());
     }
 

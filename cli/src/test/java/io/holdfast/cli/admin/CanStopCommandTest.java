@@ -72,8 +72,8 @@ class CanStopCommandTest {
                 }
             }
 
-            Optional<String> obstacle =
-                    CanStopCommand.checkGateway(gateways, status, NodeId.ofGateway(0), names, brokers);
+            Optional<String> obstacle = CanStopCommand.checkGateway(
+                    gateways, status, NodeId.ofGateway(0), List.of(NodeId.ofGateway(0)), names, brokers);
 
             if (obstacle.isEmpty()) {
                 approvalCount++;
@@ -93,17 +93,41 @@ class CanStopCommandTest {
                 .toList());
         List<BrokerEntry> brokers = List.of(createBroker("A", 0, 1), createBroker("B", 0, 0));
 
-        assertThat(CanStopCommand.checkGateway(gateways, status, NodeId.ofGateway(0), List.of("A", "B"), brokers))
+        assertThat(CanStopCommand.checkGateway(
+                        gateways,
+                        status,
+                        NodeId.ofGateway(0),
+                        List.of(NodeId.ofGateway(0)),
+                        List.of("A", "B"),
+                        brokers))
                 .hasValueSatisfying(obstacle -> assertThat(obstacle).contains("sessions move B gateway-0"));
-        assertThat(CanStopCommand.checkGateway(gateways, status, NodeId.ofGateway(0), List.of("A"), brokers))
+        assertThat(CanStopCommand.checkGateway(
+                        gateways, status, NodeId.ofGateway(0), List.of(NodeId.ofGateway(0)), List.of("A"), brokers))
+                .isEmpty();
+    }
+
+    @Test
+    void refusesSiteThatHasBothAddressesOfLoggedOnSession() {
+        List<GatewayConfig> gateways = IntStream.range(0, 4)
+                .mapToObj(id -> new GatewayConfig("host", id, 0, 0).withSite(id < 2 ? "a" : "b"))
+                .toList();
+        ClusterStatus status = new ClusterStatus(IntStream.range(0, gateways.size())
+                .mapToObj(id -> createStatus(NodeId.ofGateway(id), NodeState.READY, null, 0))
+                .toList());
+        List<NodeId> site = List.of(NodeId.ofGateway(0), NodeId.ofGateway(1));
+        List<BrokerEntry> brokers = List.of(createBroker("A", 0, 3), createBroker("B", 0, 1));
+
+        assertThat(CanStopCommand.checkGateway(gateways, status, site.getFirst(), site, List.of("A", "B"), brokers))
+                .hasValueSatisfying(obstacle -> assertThat(obstacle).contains("both addresses of B", "assign-backups"));
+        assertThat(CanStopCommand.checkGateway(gateways, status, site.getFirst(), site, List.of("A"), brokers))
                 .isEmpty();
     }
 
     private static Optional<String> checkFollower(NodeStatus follower) {
         NodeStatus leader = createStatus(NodeId.ofMatcher(0), NodeState.LEADER, null, COMMIT_INDEX);
         NodeStatus stopped = createStatus(NodeId.ofMatcher(1), NodeState.FOLLOWER, null, COMMIT_INDEX);
-        return CanStopCommand.checkMatcher(
-                new Membership(3), new ClusterStatus(List.of(leader, stopped, follower)), leader, stopped.node());
+        return CanStopCommand.checkMatchers(
+                new Membership(3), new ClusterStatus(List.of(leader, stopped, follower)), leader, Membership.toSet(1));
     }
 
     private static BrokerEntry createBroker(String name, int primaryId, int backupId) {

@@ -3,17 +3,42 @@ package io.holdfast.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.admin.HistoryEvent;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.config.Secret;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StatusViewTest {
     private static final long SECOND_NS = 1_000_000_000;
 
-    private final StatusView view = new StatusView();
+    private final StatusView view = new StatusView(new ClusterConfig(
+                    "test",
+                    new Secret("secret"),
+                    Stream.of("a", "a", "b")
+                            .map(site -> new MatcherConfig("host", 1, 0).withSite(site))
+                            .toList(),
+                    List.of(new GatewayConfig("host", 2, 3, 0).withSite("b")),
+                    MatcherSettings.DEFAULT,
+                    GatewaySettings.DEFAULT,
+                    List.of(),
+                    List.of())
+            .createSites());
+
+    @Test
+    void warnsOfSiteWithMajority() {
+        view.addSample(new ClusterStatus(List.of(createMatcher(2, NodeState.LEADER, 6, 0))), 0);
+        assertThat(view.formatText()).contains("Site a holds a majority of the matchers (matcher-0, matcher-1)");
+        assertThat(view.toRow().getValues().get("nodes")).asString().contains("site=b");
+    }
 
     @Test
     void namesLeaderOfHighestTerm() {

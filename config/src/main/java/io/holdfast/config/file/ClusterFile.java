@@ -141,14 +141,22 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
         return path.resolveSibling(BrokersFile.FILE_NAME);
     }
 
-    /** Rewrites the host and the generation of one matcher, and its {@code bind_host} if that named the old host, if the result is valid and {@code commit} then returns. */
-    public <T> T replaceMatcher(int matcherIndex, String host, long generation, Supplier<T> commit) {
+    /** Rewrites the host, the generation and any {@code site} of one matcher, and its {@code bind_host} if that named the old host, if the result is valid and {@code commit} then returns. */
+    public <T> T replaceMatcher(
+            int matcherIndex, String host, @Nullable String site, long generation, Supplier<T> commit) {
         TomlDocument document = new TomlDocument(path);
         Fields table = new NodeTables(document).listMatcherTables().get(matcherIndex);
         boolean bindsOldHost = table.getText("bind_host", "").equals(table.getText("host"));
         TomlDocument newDocument = document.replaceValues(
                         table, bindsOldHost ? Map.of("host", host, "bind_host", host) : Map.of("host", host))
                 .setLiteral(table, "generation", Long.toString(generation), "host");
+        if (site != null) {
+            newDocument = newDocument.setLiteral(
+                    new NodeTables(newDocument).listMatcherTables().get(matcherIndex),
+                    "site",
+                    '"' + site + '"',
+                    "host");
+        }
         validateNodeTables(newDocument);
         T result = commit.get();
         newDocument.writeFile();

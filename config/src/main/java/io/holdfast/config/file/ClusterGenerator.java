@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of a new cluster. */
 public final class ClusterGenerator {
@@ -108,7 +109,7 @@ public final class ClusterGenerator {
         return configPath;
     }
 
-    /** Returns the client side of {@code session}, with the gateway after {@code gatewayIndex} as its backup. */
+    /** Returns the client side of {@code session}, with {@code gatewayIndex} as its primary. */
     public static BrokerEntry createBroker(
             SessionDefinition session, Secret password, List<GatewayConfig> gateways, int gatewayIndex) {
         return new BrokerEntry(
@@ -159,7 +160,8 @@ public final class ClusterGenerator {
                 ClusterFile.INSTRUMENTS_FILE_NAME));
         for (int id = 0; id < matchers.size(); id++) {
             MatcherConfig matcher = matchers.get(id);
-            text.append(formatText(MATCHER_TEMPLATE, id, matcher.host(), matcher.port(), matcher.metricsPort()));
+            text.append(formatText(MATCHER_TEMPLATE, id, matcher.host(), matcher.port(), matcher.metricsPort()))
+                    .append(formatSite(matcher.site()));
         }
         for (int id = 0; id < gateways.size(); id++) {
             text.append(formatGateway(id, gateways.get(id)));
@@ -177,7 +179,12 @@ public final class ClusterGenerator {
                         learner.fixPort(),
                         learner.binaryPort(),
                         learner.metricsPort())
-                + formatBindHost(learner.host(), learner.bindHost());
+                + formatBindHost(learner.host(), learner.bindHost())
+                + formatSite(learner.site());
+    }
+
+    private static String formatSite(@Nullable String site) {
+        return site == null ? "" : "site = \"" + site + "\"\n";
     }
 
     private static String formatBindHost(String host, String bindHost) {
@@ -192,7 +199,8 @@ public final class ClusterGenerator {
                         gateway.fixPort(),
                         gateway.adminPort(),
                         gateway.metricsPort())
-                + formatBindHost(gateway.host(), gateway.bindHost());
+                + formatBindHost(gateway.host(), gateway.bindHost())
+                + formatSite(gateway.site());
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

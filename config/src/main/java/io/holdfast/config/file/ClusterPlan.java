@@ -4,6 +4,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.GatewaySet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +28,8 @@ public record ClusterPlan(
         List<String> matcherHosts,
         List<String> gatewayHosts,
         int learnerCount,
-        List<String> learnerHosts) {
+        List<String> learnerHosts,
+        SitePlan sites) {
     public static final int PORT_COUNT = 500;
 
     private static final int PORT_BLOCK_SIZE = 100;
@@ -66,10 +68,19 @@ public record ClusterPlan(
                 List.of(ClusterConfig.LOOPBACK_HOST),
                 List.of(ClusterConfig.LOOPBACK_HOST),
                 /* learnerCount= */ 0,
-                List.of(ClusterConfig.LOOPBACK_HOST));
+                List.of(ClusterConfig.LOOPBACK_HOST),
+                SitePlan.NONE);
     }
 
     public ClusterPlan withLearnerCount(int count) {
+        return copyWith(count, sites);
+    }
+
+    public ClusterPlan withSites(SitePlan newSites) {
+        return copyWith(learnerCount, newSites);
+    }
+
+    private ClusterPlan copyWith(int newLearnerCount, SitePlan newSites) {
         return new ClusterPlan(
                 matcherCount,
                 gatewayCount,
@@ -79,8 +90,9 @@ public record ClusterPlan(
                 basePort,
                 matcherHosts,
                 gatewayHosts,
-                count,
-                learnerHosts);
+                newLearnerCount,
+                learnerHosts,
+                newSites);
     }
 
     /** Returns the ports of a cluster on loopback with {@code gatewayCount} gateways, and the most matchers and learners. */
@@ -105,9 +117,10 @@ public record ClusterPlan(
     List<MatcherConfig> listMatchers() {
         return IntStream.range(0, matcherCount)
                 .mapToObj(index -> new MatcherConfig(
-                        matcherHosts.get(index % matcherHosts.size()),
-                        basePort + index,
-                        basePort + matcherCount + index))
+                                matcherHosts.get(index % matcherHosts.size()),
+                                basePort + index,
+                                basePort + matcherCount + index)
+                        .withSite(sites.selectSite(NodeId.ofMatcher(index))))
                 .toList();
     }
 
@@ -133,10 +146,11 @@ public record ClusterPlan(
             int fixPort = basePort + firstOffset + slots.get(index);
             int metricsPort = fixPort + 2 * blockSize;
             gateways.add(new GatewayConfig(
-                    hosts.get(index),
-                    fixPort,
-                    fixPort + blockSize,
-                    metricsPort < basePort + PORT_COUNT - PORTS_PER_LEARNER * learnerCount ? metricsPort : 0));
+                            hosts.get(index),
+                            fixPort,
+                            fixPort + blockSize,
+                            metricsPort < basePort + PORT_COUNT - PORTS_PER_LEARNER * learnerCount ? metricsPort : 0)
+                    .withSite(sites.selectSite(NodeId.ofGateway(index))));
         }
         return gateways;
     }
@@ -149,7 +163,8 @@ public record ClusterPlan(
                     + " learners need more than " + PORT_COUNT + " ports; list more hosts in --gateway-hosts");
         }
         return IntStream.range(0, learnerCount)
-                .mapToObj(id -> planLearner(id, learnerHosts.get(id % learnerHosts.size()), basePort))
+                .mapToObj(id -> planLearner(id, learnerHosts.get(id % learnerHosts.size()), basePort)
+                        .withSite(sites.selectSite(NodeId.ofLearner(id))))
                 .toList();
     }
 

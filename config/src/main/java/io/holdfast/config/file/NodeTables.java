@@ -3,21 +3,23 @@ package io.holdfast.config.file;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.Sites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the tables of the matchers, gateways and learners, and checks that no two nodes share an ID or address. */
 final class NodeTables {
     private static final List<String> MATCHER_KEYS =
-            List.of("id", "host", "bind_host", "port", "metrics_port", "generation");
+            List.of("id", "site", "host", "bind_host", "port", "metrics_port", "generation");
     private static final List<String> GATEWAY_KEYS =
-            List.of("id", "host", "bind_host", "fix_port", "admin_port", "metrics_port", "retired");
+            List.of("id", "site", "host", "bind_host", "fix_port", "admin_port", "metrics_port", "retired");
 
     private static final List<String> LEARNER_KEYS =
-            List.of("id", "host", "bind_host", "admin_port", "fix_port", "binary_port", "metrics_port");
+            List.of("id", "site", "host", "bind_host", "admin_port", "fix_port", "binary_port", "metrics_port");
 
     private final TomlDocument document;
     private final Map<String, Integer> lineNumbersByAddress = new HashMap<>();
@@ -44,7 +46,8 @@ final class NodeTables {
                     table.getHost("bind_host", host),
                     reservePort(table, "port", table.getPort("port")),
                     reservePort(table, "metrics_port", table.getOptionalPort("metrics_port")),
-                    table.getLong("generation", 0, Long.MAX_VALUE / 2, 0)));
+                    table.getLong("generation", 0, Long.MAX_VALUE / 2, 0),
+                    readSite(table)));
         }
         return matchers;
     }
@@ -65,7 +68,8 @@ final class NodeTables {
                     reservePort(table, "fix_port", table.getPort("fix_port")),
                     reservePort(table, "admin_port", table.getPort("admin_port")),
                     reservePort(table, "metrics_port", table.getOptionalPort("metrics_port")),
-                    isRetired(table)));
+                    isRetired(table),
+                    readSite(table)));
         }
         if (gateways.stream().allMatch(GatewayConfig::isRetired)) {
             throw tables.getLast()
@@ -92,9 +96,20 @@ final class NodeTables {
                     reservePort(table, "admin_port", table.getPort("admin_port")),
                     reservePort(table, "fix_port", table.getOptionalPort("fix_port")),
                     reservePort(table, "binary_port", table.getOptionalPort("binary_port")),
-                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port"))));
+                    reservePort(table, "metrics_port", table.getOptionalPort("metrics_port")),
+                    readSite(table)));
         }
         return learners;
+    }
+
+    private static @Nullable String readSite(Fields table) {
+        if (!table.hasValue("site")) {
+            return null;
+        }
+        if (!Sites.isValidName(table.getText("site"))) {
+            throw table.createValueError("site", Sites.NAME_EXPECTATION);
+        }
+        return table.getText("site");
     }
 
     private static boolean isRetired(Fields table) {

@@ -160,11 +160,11 @@ class ClusterFileTest {
     @Test
     void rewritesOnlyHostAndGenerationOfOneMatcher() throws IOException {
         ClusterFile file = readFile(TEXT);
-        file.replaceMatcher(0, "localhost", 7, () -> true);
+        file.replaceMatcher(0, "localhost", null, 7, () -> true);
         assertThat(Files.readString(file.path()))
                 .isEqualTo(TEXT.replaceFirst("127.0.0.1(.*)", "localhost$1\ngeneration = 7"));
         assertThat(ClusterFile.readFile(file.path()).config().matchers())
-                .containsExactly(new MatcherConfig("localhost", "localhost", 9000, 0, 7));
+                .containsExactly(new MatcherConfig("localhost", "localhost", 9000, 0, 7, null));
     }
 
     private ClusterFile readFile(String text) throws IOException {

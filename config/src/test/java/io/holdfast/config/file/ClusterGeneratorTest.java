@@ -56,7 +56,7 @@ class ClusterGeneratorTest {
     @CsvSource({"1,1", "100,1", "101,1", "162,1", "243,1", "486,2"})
     void keepsEveryPortInRange(int gatewayCount, int hostCount) {
         List<String> hosts = List.of("127.0.0.1", "127.0.0.2").subList(0, hostCount);
-        ClusterPlan plan = new ClusterPlan(7, gatewayCount, 1, 1, 1, 9000, hosts, hosts, 0, hosts);
+        ClusterPlan plan = new ClusterPlan(7, gatewayCount, 1, 1, 1, 9000, hosts, hosts, 0, hosts, SitePlan.NONE);
         ClusterConfig config = ClusterFile.readFile(ClusterGenerator.generateCluster(directory, plan))
                 .readDefinitions();
 

@@ -15,6 +15,7 @@ public final class LeadershipPolicy {
     private final LatencyComparator comparator;
     private final SuccessorSelector selector;
     private final SnapshotTurns snapshotTurns;
+    private final SitePreference sitePreference;
     private long reviewedNs;
 
     public LeadershipPolicy(ReplicaView replica, LeadershipOutput output, long nowNs) {
@@ -23,6 +24,7 @@ public final class LeadershipPolicy {
         hysteresis = new Hysteresis(replica.getTiming(), nowNs);
         comparator = new LatencyComparator(replica, hysteresis);
         selector = new SuccessorSelector(replica, comparator);
+        sitePreference = new SitePreference(replica, hysteresis, nowNs);
         snapshotTurns = new SnapshotTurns(replica, selector, output);
         reviewedNs = nowNs;
     }
@@ -41,6 +43,9 @@ public final class LeadershipPolicy {
                     ? selector.findLatestSnapshotWriter(nowNs)
                     : selector.findSuccessor(ReplicatedLog.NO_NODE, nowNs);
             output.setSuccessor(successor == null ? ReplicatedLog.NO_NODE : successor.getIndex());
+            if (sitePreference.checkTransfer(successor, nowNs) && successor != null) {
+                output.startTransfer(successor.getIndex(), TransferReason.SITE, nowNs);
+            }
         }
         MemberView target = replica.isTransferring() ? null : selector.findFasterFollower(nowNs);
         if (target != null) {

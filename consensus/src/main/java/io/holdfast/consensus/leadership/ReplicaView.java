@@ -12,6 +12,9 @@ public interface ReplicaView {
     /** Returns the index of {@code member} in {@link #getPeers}. */
     int toPeerSlot(int member);
 
+    /** Tells whether {@code member} is at a site with gateways. */
+    boolean isPreferredLeader(int member);
+
     long getTerm();
 
     int getLeaderIndex();

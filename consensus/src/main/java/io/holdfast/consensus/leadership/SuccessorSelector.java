@@ -44,6 +44,7 @@ final class SuccessorSelector {
                     peer.getLatency().getMajorityDelayNs(), best.getLatency().getMajorityDelayNs());
             if (peer.getSnapshotIndex() > latest.getSnapshotIndex()
                     && excessNs <= replica.getTiming().getBaseTimeoutNs() / 2
+                    && (isPreferred(peer) || !isPreferred(best))
                     && isEligible(peer, nowNs)) {
                 latest = peer;
             }
@@ -96,6 +97,9 @@ final class SuccessorSelector {
         if (peer.getReachedMemberCount() != other.getReachedMemberCount()) {
             return peer.getReachedMemberCount() > other.getReachedMemberCount();
         }
+        if (isPreferred(peer) != isPreferred(other)) {
+            return isPreferred(peer);
+        }
         if (peer.isWritingSnapshot() != other.isWritingSnapshot()) {
             return other.isWritingSnapshot();
         }
@@ -103,6 +107,10 @@ final class SuccessorSelector {
             return other.isSnapshotDue();
         }
         return getRankedLatencyNs(peer) < getRankedLatencyNs(other);
+    }
+
+    private boolean isPreferred(MemberView peer) {
+        return replica.isPreferredLeader(peer.getIndex());
     }
 
     private double getRankedLatencyNs(MemberView peer) {

@@ -5,6 +5,7 @@ import io.holdfast.consensus.leadership.LeadershipTiming;
 import io.holdfast.consensus.leadership.MemberView;
 import io.holdfast.consensus.leadership.ReplicaView;
 import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.platform.Membership;
 
 /** Gives the leadership policy read-only access to the protocol's state. */
 final class LeadershipInput implements ReplicaView {
@@ -38,6 +39,11 @@ final class LeadershipInput implements ReplicaView {
     @Override
     public int toPeerSlot(int member) {
         return replica.toPeerSlot(member);
+    }
+
+    @Override
+    public boolean isPreferredLeader(int member) {
+        return (replica.config.preferredLeaderSet() & Membership.toSet(member)) != 0;
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.List;
  * @param gatewayCount how many gateways can report to {@link RaftLog#onClientWitness}
  * @param isFormatted whether the data directory was formatted for a new cluster, and not for a replacement member;
  *     a missing log then means loss
+ * @param preferredLeaderSet the members at sites with gateways, one of which leads if it can
  */
 public record RaftConfig(
         int selfIndex,
@@ -22,13 +23,25 @@ public record RaftConfig(
         int gatewayCount,
         boolean isFormatted,
         Timing timing,
-        Sizes sizes) {
+        Sizes sizes,
+        int preferredLeaderSet) {
     public RaftConfig {
         matcherAddresses = List.copyOf(matcherAddresses);
         int memberCount = matcherAddresses.size();
         if (!new Membership(memberCount).isMember(selfIndex)) {
             throw new IllegalArgumentException("selfIndex " + selfIndex + " is outside 0.." + (memberCount - 1));
         }
+    }
+
+    /** Prefers no member as the leader. */
+    public RaftConfig(
+            int selfIndex,
+            List<InetSocketAddress> matcherAddresses,
+            int gatewayCount,
+            boolean isFormatted,
+            Timing timing,
+            Sizes sizes) {
+        this(selfIndex, matcherAddresses, gatewayCount, isFormatted, timing, sizes, /* preferredLeaderSet= */ 0);
     }
 
     public Membership getMembership() {

@@ -2,6 +2,7 @@ package io.holdfast.control.operator;
 
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayBackups;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Polling;
@@ -29,7 +30,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
     /** A session that is logged on at {@code current} and belongs at {@code target}. */
     public record Move(int sessionId, String senderCompId, NodeId current, NodeId target, boolean isPossible) {}
 
-    /** Drains {@code gateway}, and waits until it has no session. One that {@code brokers} lacks is expected at the next gateway. */
+    /** Drains {@code gateway}, and waits until it has no session. One that {@code brokers} lacks is expected at the default backup. */
     public void drainGateway(NodeId gateway, List<BrokerEntry> brokers) {
         ClusterStatus cluster = ClusterStatus.waitForElection(() -> client.getStatus(OperatorClient.STATUS_TIMEOUT));
         // A drain also works without a leader.
@@ -37,7 +38,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
             Map<String, NodeId> targets = new HashMap<>();
             brokers.forEach(broker -> broker.findOtherGateway(config.gateways(), gateway)
                     .ifPresent(target -> targets.put(broker.senderCompId(), target)));
-            NodeId backup = NodeId.ofGateway(config.getGatewaySet().findNextMember(gateway.index()));
+            NodeId backup = NodeId.ofGateway(new GatewayBackups(config.gateways()).findBackup(gateway.index()));
             preloadSessions(listMoves(cluster, name -> targets.getOrDefault(name, backup)).stream()
                     .filter(move -> move.isPossible() && move.current().equals(gateway))
                     .toList());

@@ -5,6 +5,9 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.cancel.LeaderChannel;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayBackups;
+import io.holdfast.config.Sites;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.Clock;
@@ -48,10 +51,11 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     private final InputPoller inputPoller;
     private final InputSource inputSource;
     private final Clock clock;
+    private final Sites sites;
 
     private List<NodeId> holderGateways = List.of();
 
-    /** The links to the gateways that get copies only if no other node stores them. */
+    /** The links to the gateways that get copies only if no node of another site stores them. */
     private final List<Link> otherLinks = new ArrayList<>();
 
     private long damageWaitStartNs;
@@ -65,8 +69,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
 
     public CopyLinks(
             Environment environment,
-            int matcherCount,
-            GatewaySet gateways,
+            ClusterConfig config,
             ClusterClient client,
             RecordStream records,
             CopySender sender,
@@ -76,14 +79,15 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         this.client = client;
         this.records = records;
         this.sender = sender;
+        sites = config.createSites();
+        GatewaySet gateways = config.getGatewaySet();
         store = new CopyStore(environment, gateways.countMembers(), this);
         journalCopier = new DamagedJournalCopier(records, store, client.getClientId());
-        poller = new CopyPoller(NodeId.ofGateway(client.getClientId()), matcherCount, store, clock.getNanoTime());
+        poller = new CopyPoller(
+                NodeId.ofGateway(client.getClientId()), config.matchers().size(), store, clock.getNanoTime());
         poller.setGateways(gateways);
         inputPoller = new InputPoller(poller);
-        // The next gateway is the backup of this one's sessions, and the previous one the primary of those moved here.
-        setHolders(IntStream.of(
-                gateways.findNextMember(client.getClientId()), gateways.findPreviousMember(client.getClientId())));
+        setHolders(new GatewayBackups(config.gateways()).streamPartners(client.getClientId()));
     }
 
     /** Brokers keep the backup addresses of an earlier membership, so from now on every gateway gets the copies. */
@@ -129,7 +133,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     public void onLinkOpened(Link link) {
         poller.addLink(link);
         boolean isFallback = link.getPeer().kind() != NodeId.Kind.MATCHER && !holderGateways.contains(link.getPeer());
-        sender.addLink(link, isFallback);
+        sender.addLink(link, isFallback, sites.areAtSameSite(NodeId.ofGateway(client.getClientId()), link.getPeer()));
         if (isFallback) {
             otherLinks.add(link);
         }

@@ -67,14 +67,17 @@ public final class CopySender {
         /** It has timed out, and is not waited for until it answers again. */
         private boolean isLate;
 
-        /** It gets copies only while every other holder is late or has no link. */
+        /** It gets copies only while every other holder at another site is late or has no link. */
         private final boolean isFallback;
+
+        private final boolean isAtOwnSite;
 
         private long backlogBatchId;
         private long backlogSentNs;
         private boolean hasAnsweredSinceBacklog;
 
-        Holder(Link link, boolean isFallback, long skippedPosition) {
+        Holder(Link link, boolean isFallback, boolean isAtOwnSite, long skippedPosition) {
+            this.isAtOwnSite = isAtOwnSite;
             this.skippedPosition = skippedPosition;
             this.isFallback = isFallback;
             this.link = link;
@@ -116,9 +119,9 @@ public final class CopySender {
     }
 
     /** A fallback link may be added again, as either kind. */
-    void addLink(Link link, boolean isFallback) {
+    void addLink(Link link, boolean isFallback, boolean isAtOwnSite) {
         holders.removeIf(holder -> !holder.link.isOpen() || holder.link.equals(link));
-        holders.add(new Holder(link, isFallback, endPosition));
+        holders.add(new Holder(link, isFallback, isAtOwnSite, endPosition));
         if (!isFallback && !retained.isEmpty()) {
             Messages.splitItems(new UnsafeBuffer(retained.getBuffer(), retained.getHeadOffset(), retained.getSize()))
                     .forEach(sent -> link.offer(sent, 0, sent.capacity()));
@@ -235,7 +238,7 @@ public final class CopySender {
     }
 
     private boolean needsFallback() {
-        return holders.stream().noneMatch(holder -> !holder.isFallback && holder.isResponsive());
+        return holders.stream().noneMatch(holder -> !holder.isFallback && !holder.isAtOwnSite && holder.isResponsive());
     }
 
     private void encodeCopies(ByteQueue requests, long batchEndPosition, long ageNs) {

@@ -1,12 +1,15 @@
 package io.holdfast.node.local;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.config.file.SitePlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -46,6 +49,30 @@ public final class InitCommand implements Runnable {
     @Option(names = "--learner-hosts", split = ",", paramLabel = "HOST", description = "Assigned round-robin.")
     private List<String> learnerHosts = List.of(ClusterConfig.LOOPBACK_HOST);
 
+    @Option(
+            names = "--matcher-sites",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Assigned round-robin.",
+            showDefaultValue = Visibility.NEVER)
+    private List<String> matcherSites = List.of();
+
+    @Option(
+            names = "--gateway-sites",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Assigned round-robin.",
+            showDefaultValue = Visibility.NEVER)
+    private List<String> gatewaySites = List.of();
+
+    @Option(
+            names = "--learner-sites",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Assigned round-robin.",
+            showDefaultValue = Visibility.NEVER)
+    private List<String> learnerSites = List.of();
+
     @Override
     public void run() {
         ClusterPlan plan = new ClusterPlan(
@@ -58,7 +85,8 @@ public final class InitCommand implements Runnable {
                 matcherHosts,
                 gatewayHosts,
                 learnerCount,
-                learnerHosts);
+                learnerHosts,
+                new SitePlan(matcherSites, gatewaySites, learnerSites));
         Path configPath = ClusterGenerator.generateCluster(directoryOption.getPath(), plan);
         boolean isLocal = Stream.of(matcherHosts, gatewayHosts, learnerHosts)
                 .flatMap(List::stream)
@@ -67,5 +95,10 @@ public final class InitCommand implements Runnable {
                 ? "Start the cluster on this machine with: holdfast local up --dir " + directoryOption.getPath()
                 : "See docs/operations.md for its deployment on several hosts.";
         System.out.println("Wrote " + configPath + ". " + nextStep);
+        ClusterFile.readFile(configPath)
+                .config()
+                .createSites()
+                .findMajorityWarning()
+                .ifPresent(System.out::println);
     }
 }
