@@ -130,6 +130,7 @@
       <validValue name="OUTCOME_UNKNOWN" sinceVersion="4"
                   description="A change of a subscription that a matcher may have seen.">4</validValue>
       <validValue name="MALFORMED" sinceVersion="4" description="Replaces a Reject that could not be sent.">5</validValue>
+      <validValue name="OVERLOADED" sinceVersion="5">6</validValue>
     </enum>
     <!-- What happens when an incoming order would trade with its own firm. -->
     <enum name="SelfTradePolicy" encodingType="uint8">
@@ -305,7 +306,7 @@
     <field name="confirmedSeqNum" id="22" type="int64" sinceVersion="5"
            description="The same for every stored message through this MsgSeqNum"/>
     <data name="body" id="8" type="Payload"
-           description="Empty for a session message, else a PendingNotice or BusinessReject. With closesSession, empty or an OutputSummary"/>
+           description="Empty for a session message, else a PendingNotice, BusinessReject or ResponseBlock. With closesSession, empty or an OutputSummary"/>
   </sbe:message>
 
   <!-- Sent only by release 0.3.0. Precedes a watermark or the closing record. It shows whether the broker has used its connection after a refused Logon. -->
@@ -342,7 +343,7 @@
     <field name="logonId" id="1" type="int64"
            description="Of the connection that received the request"/>
     <field name="firstSeqNum" id="2" type="int64"
-           description="No inbound number from this one up to the request's own was held"/>
+           description="No inbound number from this one up to the request's own was held. 0 for a replace that was refused under overload, which has no position among the held requests"/>
     <field name="orderId" id="4" type="int64" sinceVersion="3"
            description="OrderID(37) of the notice, or 0. The request reaches no other order"/>
     <field name="isClOrdIdInUse" id="5" type="Flag" sinceVersion="4"
@@ -607,7 +608,7 @@
     <field name="transactTimeNs" id="2" type="int64"/>
     <field name="reason" id="3" type="BusinessRejectReason"/>
     <field name="receipt" id="40" type="int64" sinceVersion="3"
-           description="0 unless the reason is CLUSTER_UNAVAILABLE or OUTCOME_UNKNOWN. Only then are the other fields of version 3 valid"/>
+           description="0 unless the reason is CLUSTER_UNAVAILABLE, OUTCOME_UNKNOWN or OVERLOADED. Only then are the other fields of version 3 valid"/>
     <field name="side" id="41" type="char" sinceVersion="3"/>
     <field name="price" id="42" type="int64" sinceVersion="3"/>
     <field name="quantity" id="43" type="int64" sinceVersion="3"/>
@@ -617,6 +618,12 @@
     <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
     <data name="origClOrdId" id="45" type="Text" sinceVersion="3"/>
     <data name="symbol" id="46" type="Text" sinceVersion="3"/>
+  </sbe:message>
+
+  <!-- PendingNotices and BusinessRejects with consecutive MsgSeqNums, as one body of a SequenceRecord and one stored message. -->
+  <sbe:message name="ResponseBlock" id="480" sinceVersion="5">
+    <field name="messageCount" id="1" type="uint8"/>
+    <data name="messages" id="2" type="Attributes" description="As ResponseBlocks.java lays them out"/>
   </sbe:message>
 
   <!-- ===== Gateway to matcher. RequestBatch and RegisterClient are also sent as they are, to the leader. ===== -->
@@ -1241,7 +1248,7 @@
     <field name="possResend" id="7" type="Flag"/>
     <field name="pendingStatus" id="8" type="char"/>
     <data name="body" id="9" type="Payload"
-           description="With reportCount 0, a PendingNotice or BusinessReject"/>
+           description="With reportCount 0, a PendingNotice, BusinessReject or ResponseBlock"/>
   </sbe:message>
 
   <!-- In the report store: no message was written under the numbers from firstSeqNum and below endSeqNum. -->
@@ -1284,6 +1291,8 @@
            description="Not 0: the reports were sent with this OrdStatus(39)"/>
     <field name="runIndex" id="8" type="int32" sinceVersion="4"
            description="Counts the session's runs from 0, across resets"/>
+    <field name="skippedCount" id="9" type="uint8" sinceVersion="5"
+           description="Of a repeated run of local messages: how many of its first ones are not repeated. Absent if 0"/>
   </sbe:message>
 
   <!-- A request, which is stored as it is: a failover delayed what the gateway received between the two times. -->

@@ -8,6 +8,7 @@ import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.ResponseBlockReader;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -35,12 +36,19 @@ final class ReadSlot implements Worker.Task {
     private final boolean[] possResendFlags;
     private final byte[] pendingStatuses;
     private final int[] runIndexes;
+    /** The items of one ResponseBlock share an entry of {@link #messages}. */
+    private final int[] messageIndexes;
+
+    private final int[] followingCounts;
+    private final ResponseBlockReader blockReader = new ResponseBlockReader();
     private final MutableDirectBuffer items = new ExpandableArrayBuffer();
     private final MutableDirectBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final ResendItemEncoder item = new ResendItemEncoder();
     private final ResendBatchEncoder batch = new ResendBatchEncoder();
     private @Nullable Runnable onLoaded;
+    private int itemCount;
+    private long lastLocator;
     private long observedLoadedCount = -1;
     private long lastProgressNs;
 
@@ -59,6 +67,8 @@ final class ReadSlot implements Worker.Task {
         this.possResendFlags = new boolean[maxMessageCount];
         this.pendingStatuses = new byte[maxMessageCount];
         this.runIndexes = new int[maxMessageCount];
+        this.messageIndexes = new int[maxMessageCount];
+        this.followingCounts = new int[maxMessageCount];
     }
 
     boolean isIdle() {
@@ -104,7 +114,7 @@ final class ReadSlot implements Worker.Task {
         int sessionId = request.sessionId();
         long fromSeqNum = request.fromSeqNum();
         FetchStatus status = getResendStatus(state, request);
-        messages.clear();
+        clearItems();
         long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
         startBatchRead(state, fetchId, sessionId, status, fromSeqNum, nextSeqNum, consumer);
     }
@@ -114,7 +124,7 @@ final class ReadSlot implements Worker.Task {
      * {@link TrailAmendments#listLocators}. An item whose number is unsent so far has seqNum 0.
      */
     void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
-        messages.clear();
+        clearItems();
         // A batch that is cut short continues at a MsgSeqNum, which is no cursor. So every item must fit.
         int maxItemCount = Math.min(seqNums.length, ReportReader.MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
         SequenceRuns.ItemHandler handler = createItemHandler(state);
@@ -122,7 +132,10 @@ final class ReadSlot implements Worker.Task {
         if (cursor >= TrailAmendments.FIRST_CURSOR) {
             // One item is reserved for the current epoch.
             nextCursor = state.trailAmendments.listLocators(
-                    sessionId, cursor, maxItemCount - 1, locator -> handler.onItem(0, 0, false, (byte) 0, 0, locator));
+                    sessionId,
+                    cursor,
+                    maxItemCount - 1,
+                    locator -> handler.onItem(0, 0, false, (byte) 0, 0, locator, 0));
             if (nextCursor == 0) {
                 state.trailAmendments
                         .findCurrentUnclosedEpoch(state.sessions, sessionId)
@@ -133,9 +146,16 @@ final class ReadSlot implements Worker.Task {
                     sessionId,
                     cursor,
                     maxItemCount,
-                    (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
+                    (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount) -> {
                         long sentSeqNum = state.numbering.isUnsent(sessionId, runIndex, seqNum) ? 0 : seqNum;
-                        handler.onItem(sentSeqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator);
+                        handler.onItem(
+                                sentSeqNum,
+                                reportIndex,
+                                isPossResend,
+                                pendingStatus,
+                                runIndex,
+                                locator,
+                                followingCount);
                     });
         }
         startBatchRead(state, 0, sessionId, FetchStatus.OK, cursor, nextCursor, consumer);
@@ -153,10 +173,7 @@ final class ReadSlot implements Worker.Task {
                 consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0));
         onLoaded = () -> {
             if (!deferIfDamaged(state, sendNotYet)) {
-                consumer.onMessage(
-                        reply,
-                        0,
-                        encodeResendBatch(fetchId, sessionId, status, nextSeqNum, messages.getMessageCount()));
+                consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, status, nextSeqNum, itemCount));
                 onLoaded = null;
             }
         };
@@ -213,32 +230,45 @@ final class ReadSlot implements Worker.Task {
                 request.fromSeqNum(),
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
-                (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
+                (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount) -> {
                     if (!state.dropCopyScopes.isDiscarded(sessionId, reportIndex)) {
-                        handler.onItem(seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator);
+                        handler.onItem(
+                                seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount);
                     }
                 });
         return state.sessions.extendResendEnd(sessionId, endSeqNum);
     }
 
+    private void clearItems() {
+        messages.clear();
+        itemCount = 0;
+    }
+
     private SequenceRuns.ItemHandler createItemHandler(EngineState state) {
-        return (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator) -> {
-            setItemFields(seqNum, reportIndex, isPossResend, pendingStatus, runIndex);
-            messages.addMessage(state.store, locator);
+        return (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount) -> {
+            if (itemCount == 0 || locator != lastLocator || followingCount >= followingCounts[itemCount - 1]) {
+                messages.addMessage(state.store, locator);
+                lastLocator = locator;
+            }
+            addItem(seqNum, reportIndex, isPossResend, pendingStatus, runIndex, followingCount);
         };
     }
 
     private void addUnstoredItem(DirectBuffer message) {
-        setItemFields(0, 0, false, (byte) 0, 0);
         messages.addUnstoredMessage(message);
+        addItem(0, 0, false, (byte) 0, 0, 0);
     }
 
-    private void setItemFields(long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, int runIndex) {
-        pendingStatuses[messages.getMessageCount()] = pendingStatus;
-        runIndexes[messages.getMessageCount()] = runIndex;
-        seqNums[messages.getMessageCount()] = seqNum;
-        reportIndexes[messages.getMessageCount()] = reportIndex;
-        possResendFlags[messages.getMessageCount()] = isPossResend;
+    /** Adds an item of the message that was added last. */
+    private void addItem(
+            long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, int runIndex, int followingCount) {
+        messageIndexes[itemCount] = messages.getMessageCount() - 1;
+        followingCounts[itemCount] = followingCount;
+        pendingStatuses[itemCount] = pendingStatus;
+        runIndexes[itemCount] = runIndex;
+        seqNums[itemCount] = seqNum;
+        reportIndexes[itemCount] = reportIndex;
+        possResendFlags[itemCount++] = isPossResend;
     }
 
     private void deliverReports(int sessionId, ReportConsumer consumer) {
@@ -250,17 +280,28 @@ final class ReadSlot implements Worker.Task {
     }
 
     /** Leaves the messages that do not fit to the next fetch. */
-    private int encodeResendBatch(long fetchId, int sessionId, FetchStatus status, long nextSeqNum, int messageCount) {
+    private int encodeResendBatch(long fetchId, int sessionId, FetchStatus status, long nextSeqNum, int maxItemCount) {
         int length = 0;
         int i = 0;
-        for (; i < messageCount && length + MAX_ITEM_LENGTH <= ReportReader.MAX_PAGE_LENGTH; i++) {
+        for (; i < maxItemCount && length + MAX_ITEM_LENGTH <= ReportReader.MAX_PAGE_LENGTH; i++) {
+            int messageIndex = messageIndexes[i];
+            if (i == 0 || messageIndex != messageIndexes[i - 1]) {
+                blockReader.wrapBody(
+                        messages.getBuffer(), messages.getOffset(messageIndex), messages.getLength(messageIndex));
+            }
+            DirectBuffer message = blockReader.readMessage(blockReader.getMessageCount() - 1 - followingCounts[i]);
+            if (message == null) {
+                // The record is intact, so its gateway has sent it like this. It must not stop every replica that is
+                // asked for it.
+                continue;
+            }
             item.wrapAndApplyHeader(items, length + LENGTH_PREFIX_SIZE, header)
                     .seqNum(seqNums[i])
                     .reportIndex(reportIndexes[i])
                     .possResend(Messages.toFlag(possResendFlags[i]))
                     .pendingStatus(pendingStatuses[i])
                     .runIndex(runIndexes[i])
-                    .putMessage(messages.getBuffer(), messages.getOffset(i), messages.getLength(i));
+                    .putMessage(message, 0, message.capacity());
             items.putInt(length, HEADER_LENGTH + item.encodedLength());
             length = item.limit();
         }
@@ -268,7 +309,7 @@ final class ReadSlot implements Worker.Task {
                 .fetchId(fetchId)
                 .sessionId(sessionId)
                 .status(status)
-                .nextSeqNum(i < messageCount ? seqNums[i] : nextSeqNum)
+                .nextSeqNum(i < maxItemCount ? seqNums[i] : nextSeqNum)
                 .putItems(items, 0, length);
         return batch.limit();
     }

@@ -87,7 +87,8 @@ public final class SessionQueries {
     /** Covers the session's part of the report store. A drop copy pays for its copies as for its own answers. */
     public long estimateStoreBytes(int sessionId) {
         return getState().streams.estimateReportBytes(sessionId)
-                + LOCAL_MESSAGE_BYTES * getState().runs.countRuns(sessionId);
+                + LOCAL_MESSAGE_BYTES * getState().runs.countRuns(sessionId)
+                + getState().runs.estimateBlockBytes(sessionId);
     }
 
     /** Includes the orders of a bulk cancel until they are reported. */

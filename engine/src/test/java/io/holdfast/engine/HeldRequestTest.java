@@ -219,6 +219,39 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("a:4", "c:4", "b:4");
     }
 
+    @Test
+    void letsAnEarlierRequestFollowAReplaceThatWasRefusedUnderOverload() {
+        fixture.applyRequests(PRIMARY, encodeShedReplace(7, "R", "A"), encodeOrder(1, 5, "D"), heldCancelOfA);
+        fixture.applyRequests(PRIMARY, encodeShedReplace(7, "R", "A"), encodeOrder(1, 8, "R"));
+
+        assertThat(takeReports()).containsExactly("D:0", "a:4", "R:8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linksAReplaceThatWasRefusedUnderOverloadBehindTheCopyOfALaterCancel(boolean hasMoved) {
+        forwardCopies(heldCancelOfA);
+        if (hasMoved) {
+            fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 10, 99, false));
+        }
+
+        fixture.applyRequests(PRIMARY, encodeShedReplace(5, "R", "B"));
+        fixture.applyRequests(hasMoved ? BACKUP : PRIMARY, encodeCancel(hasMoved ? 2 : 1, 11, "b", "R", false));
+
+        assertThat(takeReports()).containsExactly("a:4", "b:4");
+    }
+
+    private byte[] encodeShedReplace(long seqNum, String clOrdId, String origClOrdId) {
+        return encodeHeld(
+                Messages.UNORDERED_FIRST_SEQ_NUM,
+                encodeRequest(
+                        1,
+                        seqNum,
+                        clOrdId,
+                        origClOrdId,
+                        request -> request.requestType(RequestType.REPLACE).refusal(Reason.BUSINESS_REJECTED)));
+    }
+
     private void closeDay() {
         fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));
         fixture.finishBackgroundWork();

@@ -235,6 +235,8 @@ final class TestMessages {
                 .refMsgType("D")
                 .refId("id")
                 .attributes("")
+                .origClOrdId("")
+                .symbol("")
                 .limit());
     }
 

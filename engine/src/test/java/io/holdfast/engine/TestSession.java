@@ -7,6 +7,8 @@ import static io.holdfast.engine.TestMessages.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.ResponseBlockWriter;
+import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -104,6 +106,24 @@ final class TestSession {
                         encodeBusinessReject(seqNum)));
     }
 
+    /** Sends the rejects from {@code firstSeqNum} through {@code lastSeqNum} in one ResponseBlock. */
+    void sendBusinessRejects(long firstSeqNum, long lastSeqNum, long reportIndex) {
+        ResponseBlockWriter block = new ResponseBlockWriter();
+        for (long seqNum = firstSeqNum; seqNum <= lastSeqNum; seqNum++) {
+            assertThat(block.tryAddMessage(new UnsafeBuffer(encodeBusinessReject(seqNum))))
+                    .isTrue();
+        }
+        byte[] body = TestMessages.copyBytes(block.getBody(), 0, block.getBodyLength())
+                .array();
+        fixture.applyRequests(
+                clientId,
+                encodeRecord(
+                        sessionId,
+                        getEpoch(),
+                        record -> record.seqNum(firstSeqNum).reportIndex(reportIndex),
+                        body));
+    }
+
     void sendWatermark(long reportIndex, long deliveredReportIndex) {
         sendRecord(record -> record.reportIndex(reportIndex).deliveredReportIndex(deliveredReportIndex));
     }
@@ -167,6 +187,12 @@ final class TestSession {
     private String checkItem(ResendItemDecoder item) {
         byte[] message = new byte[item.messageLength()];
         item.getMessage(message, 0, message.length);
+        if (item.reportIndex() == 0 && item.possResend() == Flag.TRUE) {
+            long refSeqNum = new BusinessRejectDecoder()
+                    .wrapAndApplyHeader(new UnsafeBuffer(message), 0, new MessageHeaderDecoder())
+                    .refSeqNum();
+            return item.seqNum() + "=local " + refSeqNum + "*";
+        }
         if (item.reportIndex() == 0) {
             assertThat(message).isEqualTo(encodeBusinessReject(item.seqNum()));
             return item.seqNum() + "=local";

@@ -350,10 +350,10 @@ public final class GatewayNode implements Agent {
         }
 
         @Override
-        public void onLocalMessageCommitted(int sessionId, int sessionEpoch) {
+        public void onLocalMessagesCommitted(int sessionId, int sessionEpoch, int messageCount) {
             ActiveSession session = directory.findActive(sessionId);
             if (session != null && session.getEpoch() == sessionEpoch) {
-                session.onLocalMessageCommitted();
+                session.onLocalMessagesCommitted(messageCount);
             }
         }
 

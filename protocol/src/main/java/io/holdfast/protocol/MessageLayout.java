@@ -100,6 +100,20 @@ public final class MessageLayout {
         return position;
     }
 
+    /**
+     * Writes where the fixed fields and each data field end, relative to the start of {@code message}, which must be well
+     * formed and of the latest version. Returns the number of entries.
+     */
+    int findPartEnds(DirectBuffer message, int[] partEnds) {
+        partEnds[0] = HEADER_LENGTH + message.getChar(MessageHeaderDecoder.blockLengthEncodingOffset(), LITTLE_ENDIAN);
+        for (int index = 0; index < dataFields.length; index++) {
+            int prefixSize = dataFields[index].prefixSize();
+            int dataLength = readLength(message.byteArray(), message.addressOffset() + partEnds[index], prefixSize);
+            partEnds[index + 1] = partEnds[index] + prefixSize + dataLength;
+        }
+        return 1 + dataFields.length;
+    }
+
     private static int readLength(byte @Nullable [] array, long address, int prefixSize) {
 
         if (prefixSize == Byte.BYTES) {

@@ -45,6 +45,9 @@ public final class Messages {
     /** The windowBytes with which a gateway transmits its record stream and no other request. */
     public static final int RECORDS_ONLY_WINDOW_BYTES = 1;
 
+    /** The firstSeqNum of the HeldRequest for a replace that was refused under overload. */
+    public static final long UNORDERED_FIRST_SEQ_NUM = 0;
+
     private Messages() {}
 
     public static int getTemplateId(DirectBuffer buffer, int offset) {

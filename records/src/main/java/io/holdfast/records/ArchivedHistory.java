@@ -5,6 +5,7 @@ import io.holdfast.control.operator.StoredMessage;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
@@ -14,6 +15,7 @@ import io.holdfast.protocol.sbe.NumberedRunDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PurgedReportDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ResponseBlockDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -167,7 +169,7 @@ final class ArchivedHistory {
         private final ObjLongConsumer<DirectBuffer> onReport;
 
         private int nextRecipientId = NO_RECIPIENT;
-        private final Map<Long, DirectBuffer> localMessagesByRun = new HashMap<>();
+        private final Map<Long, List<DirectBuffer>> localMessagesByRun = new HashMap<>();
         private long reportCount;
         private long foundBaseIndex = -1;
 
@@ -205,9 +207,11 @@ final class ArchivedHistory {
                                     == sessionId
                             ? 1
                             : 0;
-                case PendingNoticeDecoder.TEMPLATE_ID, BusinessRejectDecoder.TEMPLATE_ID -> {
+                case PendingNoticeDecoder.TEMPLATE_ID,
+                        BusinessRejectDecoder.TEMPLATE_ID,
+                        ResponseBlockDecoder.TEMPLATE_ID -> {
                     if (isOfDay && recipientId == sessionId) {
-                        passLocalMessage(copyMessage(message));
+                        passLocalMessages(ResponseBlocks.splitMessages(message));
                     }
                 }
                 default -> {}
@@ -225,15 +229,23 @@ final class ArchivedHistory {
                         run.pendingStatus(),
                         run.runIndex()));
             } else if (run.reportCount() < 0) {
+                int skippedCount =
+                        run.skippedCount() == NumberedRunDecoder.skippedCountNullValue() ? 0 : run.skippedCount();
                 Optional.ofNullable(localMessagesByRun.get(run.firstReportIndex() + run.reportCount()))
-                        .ifPresent(this::passLocalMessage);
+                        .ifPresent(bodies -> passLocalMessages(bodies.subList(skippedCount, bodies.size())));
             }
         }
 
-        private void passLocalMessage(DirectBuffer body) {
-            localMessagesByRun.put(run.firstReportIndex(), body);
-            onNumbering.accept(new TrailMerger.LocalMessage(
-                    new StoredMessage(run.firstSeqNum(), 0, run.possResend() == Flag.TRUE, run.runIndex(), body)));
+        private void passLocalMessages(List<DirectBuffer> bodies) {
+            localMessagesByRun.put(run.firstReportIndex(), bodies);
+            for (int index = 0; index < bodies.size(); index++) {
+                onNumbering.accept(new TrailMerger.LocalMessage(new StoredMessage(
+                        run.firstSeqNum() + index,
+                        0,
+                        run.possResend() == Flag.TRUE,
+                        run.runIndex(),
+                        bodies.get(index))));
+            }
         }
 
         private Optional<SessionIdentity> findDropCopy(int sessionId) {

@@ -26,7 +26,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Inserts the LateRuns into one session's trail, and removes the numbers that were never written to a socket. */
 final class TrailAmender {
@@ -210,10 +209,9 @@ final class TrailAmender {
         }
 
         private void passLateRun(LateRunDecoder run) {
-            if (run.reportCount() == 0) {
-                DirectBuffer body = new UnsafeBuffer();
-                run.sbeRewind().wrapBody(body);
-                StoredMessage response = new StoredMessage(run.firstSeqNum(), 0, false, run.nextRunIndex(), body);
+            long seqNum = run.firstSeqNum();
+            for (DirectBuffer body : UnclosedEpochs.listResponses(run)) {
+                StoredMessage response = new StoredMessage(seqNum++, 0, false, run.nextRunIndex(), body);
                 if (unclosedEpochs.mayBeUnsent(run)) {
                     uncertainResponses.add(response);
                 }

@@ -2,15 +2,19 @@ package io.holdfast.records;
 
 import io.holdfast.engine.session.SessionNumbering;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LateRunDecoder;
 import io.holdfast.protocol.sbe.UnclosedEpochDecoder;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The last UnclosedEpoch of each epoch of one session: the numbers under which its trail may lack messages, or have unsent ones. */
 final class UnclosedEpochs {
@@ -23,7 +27,20 @@ final class UnclosedEpochs {
     private final Map<Integer, Long> recordedEndSeqNums = new HashMap<>();
 
     void addLateRun(LateRunDecoder run) {
-        recordedEndSeqNums.merge(run.sessionEpoch(), run.firstSeqNum() + Math.max(1, run.reportCount()), Math::max);
+        recordedEndSeqNums.merge(
+                run.sessionEpoch(),
+                run.firstSeqNum() + run.reportCount() + listResponses(run).size(),
+                Math::max);
+    }
+
+    /** Returns the pending notices and rejects of {@code run}. */
+    static List<DirectBuffer> listResponses(LateRunDecoder run) {
+        if (run.reportCount() > 0) {
+            return List.of();
+        }
+        DirectBuffer body = new UnsafeBuffer();
+        run.sbeRewind().wrapBody(body);
+        return ResponseBlocks.splitMessages(body);
     }
 
     /** Tells whether the gateway of {@code run} may have crashed before it wrote the run's first message. */

@@ -9,10 +9,14 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,8 +48,7 @@ class HeldCostScenarioTest {
                         .isPresent());
         simulator.runFor(SECOND_NS);
 
-        // A surviving gateway also commits each notice, which repeats the ClOrdID.
-        assertThat(countLoggedCancels()).isEqualTo(isGatewayLost ? CANCEL_COUNT : 2 * CANCEL_COUNT);
+        assertThat(countLoggedCancels()).isEqualTo(CANCEL_COUNT);
     }
 
     private void holdCancels() {
@@ -77,6 +80,13 @@ class HeldCostScenarioTest {
                 }
             }
         }
-        return Pattern.compile("CANCEL-").matcher(content).results().count();
+        UnsafeBuffer header = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + HeldRequestEncoder.BLOCK_LENGTH]);
+        new HeldRequestEncoder().wrapAndApplyHeader(header, 0, new MessageHeaderEncoder());
+        String heldRequestStart =
+                new String(header.byteArray(), 0, Messages.HEADER_LENGTH, StandardCharsets.ISO_8859_1);
+        return Pattern.compile(heldRequestStart, Pattern.LITERAL)
+                .matcher(content)
+                .results()
+                .count();
     }
 }

@@ -26,7 +26,7 @@ class OutageHistoryScenarioTest {
         Simulation simulation = Scenarios.createSimulation(
                 1, new Scenarios.Scale(3, 1, 50, 5000, Duration.ofSeconds(outageSeconds + 6)));
 
-        Scenarios.runOutageWithSlowDisks(simulation, outageSeconds * SECOND_NS, 50 * MILLISECOND_NS);
+        Scenarios.runOutageWithSlowDisks(simulation, outageSeconds * SECOND_NS, 250 * MILLISECOND_NS);
         simulation.simulator.runFor(3 * SECOND_NS);
 
         List<HistoryEvent> events = readOutageEvents(simulation);

@@ -3,6 +3,7 @@ package io.holdfast.engine.session;
 import io.holdfast.engine.memory.LongListPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import org.agrona.DirectBuffer;
@@ -121,7 +122,7 @@ public final class FencedEpochs {
                     storeRun(/* reportCount= */ 0, /* isPossResend= */ false, NO_PENDING_STATUS, body);
                     setField(FIRST_RESPONSE_SEQ_NUM, computeFirstSeqNum());
                 }
-                setField(NEXT_SEQ_NUM, expectedSeqNum + 1);
+                setField(NEXT_SEQ_NUM, expectedSeqNum + ResponseBlocks.countMessages(body, 0, body.capacity()));
             }
             if (record.closesSession() == Flag.TRUE) {
                 UnsentNumbers.findSummary(record)

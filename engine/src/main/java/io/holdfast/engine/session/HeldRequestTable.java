@@ -139,6 +139,9 @@ public final class HeldRequestTable {
 
     /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
     public long admitLoadedRequest() {
+        if (held.firstSeqNum() == Messages.UNORDERED_FIRST_SEQ_NUM && request.refusal() == Reason.BUSINESS_REJECTED) {
+            return admitUnorderedRefusal();
+        }
         int sessionId = request.sessionId();
         long seqNum = request.inboundSeqNum();
         long maxOrderId = IN_ORDER;
@@ -248,6 +251,18 @@ public final class HeldRequestTable {
         for (int sessionId = 0; isVersion3Active() && sessionId < sessions.getSessionCount(); sessionId++) {
             seqNumsAtClose.setValue(sessionId, 0, getUnraisedSeqNum(sessionId));
         }
+    }
+
+    /**
+     * A replace that was refused under overload may precede earlier requests of its session, so it uses up no inbound number.
+     * A repeat finds its ClOrdID in use, and changes nothing.
+     */
+    private long admitUnorderedRefusal() {
+        if (isOfCurrentConnection()) {
+            return IN_ORDER;
+        }
+        long range = findLastRange();
+        return range == UnsettledRanges.NONE ? SETTLED : ranges.getMaxOrderId(range);
     }
 
     private boolean isVersion3Active() {
@@ -360,13 +375,17 @@ public final class HeldRequestTable {
                 : sessions.rows.getNextInboundSeqNum(sessionId);
     }
 
-    /** The logonId names the connection, because a forced recovery can give an epoch number out again. */
     private boolean isInOrder() {
+        return isOfCurrentConnection()
+                && request.inboundSeqNum() >= sessions.rows.getNextInboundSeqNum(request.sessionId());
+    }
+
+    /** The logonId names the connection, because a forced recovery can give an epoch number out again. */
+    private boolean isOfCurrentConnection() {
         int sessionId = request.sessionId();
         return isKnownSession()
                 && sessions.getEpoch(sessionId) > rows.getValue(sessionId, ENDED_EPOCH)
-                && held.logonId() == sessions.rows.getLogonId(sessionId)
-                && request.inboundSeqNum() >= sessions.rows.getNextInboundSeqNum(sessionId);
+                && held.logonId() == sessions.rows.getLogonId(sessionId);
     }
 
     private boolean isOfLostEpoch() {
@@ -374,8 +393,14 @@ public final class HeldRequestTable {
     }
 
     private boolean isFirstOfLostEpoch() {
-        return isOfLostEpoch()
-                && ranges.findRange(request.sessionId(), held.logonId(), Long.MAX_VALUE - 1) == UnsettledRanges.NONE;
+        return isOfLostEpoch() && findLastRange() == UnsettledRanges.NONE;
+    }
+
+    /** Returns the range that stays open until the closing record of the request's connection. */
+    private long findLastRange() {
+        return isKnownSession()
+                ? ranges.findRange(request.sessionId(), held.logonId(), Long.MAX_VALUE - 1)
+                : UnsettledRanges.NONE;
     }
 
     private long findRange() {

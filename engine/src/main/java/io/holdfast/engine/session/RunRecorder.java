@@ -11,6 +11,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Appends NumberedRun records to the store, from which a day's archive knows each message's session and MsgSeqNum. */
 public final class RunRecorder {
+    private static final int SKIPPED_COUNT_OFFSET =
+            Messages.HEADER_LENGTH + NumberedRunEncoder.skippedCountEncodingOffset();
+
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NumberedRunEncoder.BLOCK_LENGTH]);
     private final NumberedRunEncoder encoder =
@@ -30,8 +33,12 @@ public final class RunRecorder {
         storeRun(sessionId, seqNum, 0, 0, false, (byte) 0, 0);
     }
 
-    /** Numbers the local message of {@code sourceRun} as {@code run}. If the two are equal, that message is the next record. */
-    void storeLocalRun(int sessionId, long seqNum, long run, long sourceRun) {
+    /**
+     * Numbers the local messages of {@code sourceRun}, except for the first {@code skippedCount}, as {@code run}. If the two are
+     * equal, the next record has those messages.
+     */
+    void storeLocalRun(int sessionId, long seqNum, long run, long sourceRun, int skippedCount) {
+        encoder.skippedCount((short) skippedCount);
         storeRun(
                 sessionId,
                 seqNum,
@@ -60,8 +67,19 @@ public final class RunRecorder {
                     .pendingStatus(pendingStatus)
                     .runIndex((int) run);
             int blockLength = version.pinLayout(
-                    message, 0, NumberedRunEncoder.pendingStatusEncodingOffset(), NumberedRunEncoder.BLOCK_LENGTH);
+                    message,
+                    0,
+                    NumberedRunEncoder.pendingStatusEncodingOffset(),
+                    NumberedRunEncoder.skippedCountEncodingOffset());
+            if (message.getByte(SKIPPED_COUNT_OFFSET) != 0) {
+                blockLength = NumberedRunEncoder.BLOCK_LENGTH;
+                new MessageHeaderEncoder()
+                        .wrap(message, 0)
+                        .version(ClusterVersion.V5)
+                        .blockLength(blockLength);
+            }
             store.appendMessage(message, 0, Messages.HEADER_LENGTH + blockLength);
+            encoder.skippedCount((short) 0);
         }
     }
 }

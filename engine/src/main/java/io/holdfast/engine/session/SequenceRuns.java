@@ -7,23 +7,29 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.SegmentTable;
+import io.holdfast.protocol.ResponseBlocks;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Hashing;
 
-/** Each session's MsgSeqNum ranges that map to consecutive reports or to one stored local message, in rising order. */
+/** Each session's MsgSeqNum ranges that map to consecutive reports or to the local messages of one stored record, in rising order. */
 public final class SequenceRuns {
     public static final long FIRST_TRAIL_CURSOR = 1;
 
     private static final int FIRST_SEQ_NUM = 0;
     /** The first report index, or the locator of a local message. */
     private static final int TARGET = 1;
-    /** From the top: the pending status byte, the report count and one bit for PossResend. A count of 0 marks a local message. */
+    /**
+     * From the top: the pending status byte, the report count and one bit for PossResend. A count of 0 marks local messages, which are
+     * the last ones of their record. The top byte is then their number less one.
+     */
     private static final int COUNT_AND_FLAG = 2;
 
     private static final int PENDING_STATUS_SHIFT = Long.SIZE - Byte.SIZE;
     private static final long COUNT_MASK = (1L << PENDING_STATUS_SHIFT) - 2;
+    private static final int LOCAL_SAMPLE_COUNT = 16;
     private static final int RUN_SIZE = 3;
 
     private static final int KEEPS_UNDELIVERED_MESSAGES = 0;
@@ -54,10 +60,16 @@ public final class SequenceRuns {
     private final SegmentTable segments;
     private final RunRecorder recorder;
 
-    /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message. */
+    /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message, which {@code followingCount} others follow in its record. */
     public interface ItemHandler {
         void onItem(
-                long seqNum, long reportIndex, boolean isPossResend, byte pendingStatus, int runIndex, long locator);
+                long seqNum,
+                long reportIndex,
+                boolean isPossResend,
+                byte pendingStatus,
+                int runIndex,
+                long locator,
+                int followingCount);
     }
 
     public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments, RunRecorder recorder) {
@@ -162,9 +174,25 @@ public final class SequenceRuns {
                 : getLastReportIndex(sessionId, run);
     }
 
-    /** Returns an upper bound on the session's stored local messages. */
+    /** Returns an upper bound on the session's stored records with local messages. */
     public long countRuns(int sessionId) {
         return getEndRun(sessionId) - elements.getStartIndex(sessionId) / RUN_SIZE;
+    }
+
+    /** Estimates the length of the session's ResponseBlocks from a sample. */
+    public long estimateBlockBytes(int sessionId) {
+        long runCount = countRuns(sessionId);
+        int sampleCount = (int) Math.min(runCount, LOCAL_SAMPLE_COUNT);
+        long sampleBytes = 0;
+        for (int index = 0; index < sampleCount; index++) {
+            // Equal intervals could always hit the reports between the blocks.
+            long offset = Math.floorMod(Hashing.hash(Hashing.compoundKey(sessionId, index)), runCount);
+            long run = getOldestRun(sessionId) + (index * runCount + offset) / sampleCount;
+            if (isLocalMessage(sessionId, run) && getLength(sessionId, run) > 1) {
+                sampleBytes += Locator.getMessageLength(getField(sessionId, run, TARGET));
+            }
+        }
+        return sampleCount == 0 ? 0 : sampleBytes * runCount / sampleCount;
     }
 
     public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
@@ -184,8 +212,12 @@ public final class SequenceRuns {
 
     void addLocalMessage(int sessionId, long seqNum, DirectBuffer body, ReportStore store) {
         storeLastRun(sessionId);
-        recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), getEndRun(sessionId));
-        addRun(sessionId, seqNum, store.appendMessage(body, 0, body.capacity()), 0);
+        recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), getEndRun(sessionId), /* skippedCount= */ 0);
+        addRun(
+                sessionId,
+                seqNum,
+                store.appendMessage(body, 0, body.capacity()),
+                packLocalRun(ResponseBlocks.countMessages(body, 0, body.capacity())));
     }
 
     void dropRuns(int sessionId) {
@@ -207,37 +239,43 @@ public final class SequenceRuns {
 
     UndeliveredRuns findUndeliveredRuns(int sessionId, long deliveredReportIndex) {
         long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
+        long firstSeqNum = getDeliveredSeqNum(sessionId) + 1;
         long firstRun = Math.max(
-                findRun(sessionId, deliveredSeqNums.getValue(sessionId, 0) + 1),
+                findRun(sessionId, firstSeqNum),
                 Math.max(notices.getValue(sessionId, FIRST_RENUMBERED_RUN), endRun - MAX_RENUMBERED_RUN_COUNT));
         long lastReportIndex = deliveredReportIndex;
         long localMessageCount = 0;
         for (long run = firstRun; run < endRun; run++) {
             if (isLocalMessage(sessionId, run)) {
-                localMessageCount++;
+                localMessageCount += getLength(sessionId, run) - countMessagesBelow(sessionId, run, firstSeqNum);
             } else {
                 lastReportIndex = Math.max(lastReportIndex, getLastReportIndex(sessionId, run));
             }
         }
-        return new UndeliveredRuns(firstRun, endRun, lastReportIndex - deliveredReportIndex, localMessageCount);
+        return new UndeliveredRuns(
+                firstRun, endRun, firstSeqNum, lastReportIndex - deliveredReportIndex, localMessageCount);
     }
 
     /**
      * Numbers {@code dropped} again, in order.
      *
      * @param numberReports numbers the reports through the given index
-     * @param takeSeqNum uses up the next number
+     * @param takeSeqNums uses up the given count of numbers, and returns the first
      */
-    void renumberRuns(int sessionId, UndeliveredRuns dropped, LongConsumer numberReports, LongSupplier takeSeqNum) {
+    void renumberRuns(
+            int sessionId, UndeliveredRuns dropped, LongConsumer numberReports, LongUnaryOperator takeSeqNums) {
         if (dropped.localMessageCount() > 0) {
             notices.setValue(sessionId, FIRST_RENUMBERED_RUN, getEndRun(sessionId));
         }
         for (long run = dropped.firstRun(); run < dropped.endRun(); run++) {
             if (isLocalMessage(sessionId, run)) {
                 storeLastRun(sessionId);
-                long seqNum = takeSeqNum.getAsLong();
-                recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), run);
-                addRun(sessionId, seqNum, getField(sessionId, run, TARGET), /* countAndFlag= */ 1);
+                int skippedCount = countMessagesBelow(sessionId, run, dropped.firstSeqNum());
+                long count = getLength(sessionId, run) - skippedCount;
+                long seqNum = takeSeqNums.applyAsLong(count);
+                recorder.storeLocalRun(sessionId, seqNum, getEndRun(sessionId), run, skippedCount);
+                long countAndFlag = packLocalRun(count) | 1;
+                addRun(sessionId, seqNum, getField(sessionId, run, TARGET), countAndFlag);
                 markLocalMessage(sessionId);
             } else {
                 numberReports.accept(getLastReportIndex(sessionId, run));
@@ -326,9 +364,19 @@ public final class SequenceRuns {
                 getField(sessionId, run, FIRST_SEQ_NUM) + index,
                 reportIndex,
                 (countAndFlag & 1) != 0,
-                (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
+                reportIndex == 0 ? 0 : (byte) (countAndFlag >> PENDING_STATUS_SHIFT),
                 (int) run,
-                reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex));
+                reportIndex == 0 ? target : streams.getLocator(sessionId, reportIndex),
+                reportIndex == 0 ? (int) (getLength(sessionId, run) - 1 - index) : 0);
+    }
+
+    private static long packLocalRun(long messageCount) {
+        return (messageCount - 1) << PENDING_STATUS_SHIFT;
+    }
+
+    /** Requires a run of local messages that ends after {@code seqNum}. */
+    private int countMessagesBelow(int sessionId, long run, long seqNum) {
+        return Math.clamp(seqNum - getField(sessionId, run, FIRST_SEQ_NUM), 0, (int) getLength(sessionId, run) - 1);
     }
 
     /** From cluster version 3, the audit trail keeps a run that a reset has dropped for as long as its day. */
@@ -363,13 +411,13 @@ public final class SequenceRuns {
         return countReclaimed(sessionId, run) == getLength(sessionId, run)
                 || (isLocalMessage(sessionId, run)
                         && Locator.getPosition(getField(sessionId, run, TARGET)) < segments.getReclaimPosition()
-                        && getField(sessionId, run, FIRST_SEQ_NUM) <= deliveredSeqNums.getValue(sessionId, 0));
+                        && getEndSeqNum(sessionId, run) - 1 <= getDeliveredSeqNum(sessionId));
     }
 
     private long countReclaimed(int sessionId, long run) {
         long target = getField(sessionId, run, TARGET);
         if (isLocalMessage(sessionId, run)) {
-            return isLocalMessageReclaimed(Locator.getPosition(target)) ? 1 : 0;
+            return isLocalMessageReclaimed(Locator.getPosition(target)) ? getLength(sessionId, run) : 0;
         }
         return Math.clamp(streams.getFirstReportIndex(sessionId) - target, 0, getLength(sessionId, run));
     }
@@ -396,7 +444,10 @@ public final class SequenceRuns {
     }
 
     private long getLength(int sessionId, long run) {
-        return Math.max(1, (getField(sessionId, run, COUNT_AND_FLAG) & COUNT_MASK) >> 1);
+        long countAndFlag = getField(sessionId, run, COUNT_AND_FLAG);
+        return (countAndFlag & COUNT_MASK) == 0
+                ? (countAndFlag >>> PENDING_STATUS_SHIFT) + 1
+                : (countAndFlag & COUNT_MASK) >> 1;
     }
 
     private long getEndSeqNum(int sessionId, long run) {

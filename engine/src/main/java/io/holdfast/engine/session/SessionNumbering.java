@@ -2,6 +2,7 @@ package io.holdfast.engine.session;
 
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -388,7 +389,7 @@ public final class SessionNumbering {
                 sessionId,
                 undelivered,
                 reportIndex -> numberReports(sessionId, reportIndex),
-                () -> rows.takeSeqNums(sessionId, 1));
+                count -> rows.takeSeqNums(sessionId, count));
         unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
     }
 
@@ -496,9 +497,9 @@ public final class SessionNumbering {
         }
         numberReports(sessionId, record.reportIndex(), record.pendingStatus());
         if (record.seqNum() != 0) {
-            rows.takeSeqNums(sessionId, 1);
-            listener.onLocalMessage(sessionId);
             record.wrapBody(body);
+            rows.takeSeqNums(sessionId, ResponseBlocks.countMessages(body, 0, body.capacity()));
+            listener.onLocalMessage(sessionId);
             if (body.capacity() > 0) {
                 runs.addLocalMessage(sessionId, record.seqNum(), body, store);
                 if (table.version.isAtLeast(ClusterVersion.V4)) {

@@ -118,6 +118,10 @@ final class UnsettledRanges {
         appliedSeqNums.copyBitmap((int) range, source, sourceId);
     }
 
+    long getMaxOrderId(long range) {
+        return ranges.getValue(range, MAX_ORDER_ID);
+    }
+
     boolean precedesClose(long range) {
         return histories.getFlag(range, PRECEDES_CLOSE);
     }

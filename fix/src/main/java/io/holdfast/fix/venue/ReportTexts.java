@@ -65,6 +65,7 @@ final class ReportTexts {
             case THROTTLED -> getText(Reason.THROTTLED);
             case STORAGE_EXHAUSTED -> "The venue is at its storage limit; cancels still work";
             case OUTCOME_UNKNOWN -> "Matching engine unavailable; the request may still take effect";
+            case OVERLOADED -> "The venue is overloaded; the request was not executed";
             case MALFORMED -> "Malformed message; it had no effect";
             case UNSUPPORTED_MESSAGE_TYPE -> "Unsupported Message Type";
             default -> "Matching engine unavailable; the request was not executed";

@@ -134,8 +134,13 @@ public final class OutputQueue {
 
     /** Holds back all that is queued from now on until {@code streamPosition} is released. */
     public void holdUntil(long streamPosition) {
+        holdUntil(messages.getTail(), streamPosition);
+    }
+
+    /** Like {@link #holdUntil(long)}, from {@code messagePosition} on. No flush or other hold may have come since that was the end. */
+    public void holdUntil(long messagePosition, long streamPosition) {
         int offset = holds.reserve(HOLD_LENGTH);
-        holds.getBuffer().putLong(offset, messages.getTail());
+        holds.getBuffer().putLong(offset, messagePosition);
         holds.getBuffer().putLong(offset + Long.BYTES, streamPosition);
         holds.commit(HOLD_LENGTH);
     }

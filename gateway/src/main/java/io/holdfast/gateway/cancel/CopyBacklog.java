@@ -104,7 +104,8 @@ final class CopyBacklog {
         }
         held.wrapAndApplyHeader(entry, 0, header);
         request.wrapAndApplyHeader(entry, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
-        return closedEpochs.get(request.sessionId()) != request.sessionEpoch();
+        return closedEpochs.get(request.sessionId()) != request.sessionEpoch()
+                && held.firstSeqNum() != Messages.UNORDERED_FIRST_SEQ_NUM;
     }
 
     void onStored(long storedBatchId) {

@@ -12,6 +12,7 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.CommitPositionDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesStoredDecoder;
@@ -224,6 +225,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns the highest cluster version that a matcher has reported as active, and at least the lowest served one. */
     public int getActiveVersion() {
         return activeVersion;
+    }
+
+    /** Tells whether one record may carry several pending notices and rejects. */
+    public boolean acceptsResponseBlocks() {
+        return activeVersion >= ClusterVersion.V5;
     }
 
     /** Tells whether Logons can be served: the journal is committed and the session definitions have arrived. */
@@ -549,7 +555,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         if (Messages.getTemplateId(inFlight.getBuffer(), offset) == SequenceRecordDecoder.TEMPLATE_ID) {
             recordDecoder.wrapAndApplyHeader(inFlight.getBuffer(), offset, headerDecoder);
             if (recordDecoder.seqNum() != 0) {
-                listener.onLocalMessageCommitted(recordDecoder.sessionId(), recordDecoder.sessionEpoch());
+                int bodyOffset = recordDecoder.limit() + SequenceRecordDecoder.bodyHeaderLength();
+                listener.onLocalMessagesCommitted(
+                        recordDecoder.sessionId(),
+                        recordDecoder.sessionEpoch(),
+                        ResponseBlocks.countMessages(inFlight.getBuffer(), bodyOffset, recordDecoder.bodyLength()));
             }
         }
     }

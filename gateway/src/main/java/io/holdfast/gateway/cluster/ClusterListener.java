@@ -17,7 +17,7 @@ public interface ClusterListener {
     void onMatcherMessage(Link link, DirectBuffer buffer, int offset);
 
     /** A local message of this session epoch no longer counts against its lease. */
-    void onLocalMessageCommitted(int sessionId, int sessionEpoch);
+    void onLocalMessagesCommitted(int sessionId, int sessionEpoch, int messageCount);
 
     /** Moves queued requests into the client while {@link ClusterClient#hasWindow} holds. */
     void transmitRequests();

@@ -7,6 +7,11 @@ import org.agrona.MutableDirectBuffer;
 
 /** One session's OrderRequests from arrival until their first response, oldest first. The transmitted ones lead. */
 public final class RequestQueue {
+    public static final int NO_OFFSET = -1;
+
+    /** The request number of one that was refused out of turn. It stays until it is the oldest, and is never transmitted. */
+    private static final long REFUSED = -1;
+
     private static final int ARRIVAL_OFFSET = 0;
     private static final int REQUEST_NUMBER_OFFSET = 8;
     private static final int SEQ_NUM_OFFSET = 16;
@@ -60,6 +65,50 @@ public final class RequestQueue {
         long requestNumber = submitter.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
         transmitPosition += ENTRY_HEADER_LENGTH + length;
+        skipRefused();
+    }
+
+    /** Returns the offset of the first untransmitted request, or {@link #NO_OFFSET}. */
+    public int findFirstUntransmitted() {
+        return hasUntransmitted() ? entries.getOffset(transmitPosition) + ENTRY_HEADER_LENGTH : NO_OFFSET;
+    }
+
+    /** Returns the offset of the untransmitted request after the one at {@code offset}, or {@link #NO_OFFSET}. */
+    public int findNextUntransmitted(int offset) {
+        int tailOffset = entries.getOffset(entries.getTail());
+        int nextOffset = offset;
+        do {
+            nextOffset += getLength(nextOffset) + ENTRY_HEADER_LENGTH;
+        } while (nextOffset < tailOffset && isRefused(nextOffset));
+        return nextOffset < tailOffset ? nextOffset : NO_OFFSET;
+    }
+
+    public long getArrivalNs(int offset) {
+        return getBuffer().getLong(offset - ENTRY_HEADER_LENGTH + ARRIVAL_OFFSET);
+    }
+
+    public int getLength(int offset) {
+        return getBuffer().getShort(offset - ENTRY_HEADER_LENGTH + LENGTH_OFFSET);
+    }
+
+    /** Excludes the untransmitted request at {@code offset} from transmission. */
+    public void markRefused(int offset) {
+        getBuffer().putLong(offset - ENTRY_HEADER_LENGTH + REQUEST_NUMBER_OFFSET, REFUSED);
+        skipRefused();
+    }
+
+    public boolean isHeadRefused() {
+        return !isEmpty() && isRefused(getHeadOffset());
+    }
+
+    private boolean isRefused(int offset) {
+        return getBuffer().getLong(offset - ENTRY_HEADER_LENGTH + REQUEST_NUMBER_OFFSET) == REFUSED;
+    }
+
+    private void skipRefused() {
+        for (int offset; (offset = findFirstUntransmitted()) != NO_OFFSET && isRefused(offset); ) {
+            transmitPosition += ENTRY_HEADER_LENGTH + getLength(offset);
+        }
     }
 
     /** Returns the offset of the transmitted request with {@code seqNum}, or -1. */
@@ -104,6 +153,7 @@ public final class RequestQueue {
     public void removeHead() {
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
+        skipRefused();
     }
 
     public void releaseBudget() {

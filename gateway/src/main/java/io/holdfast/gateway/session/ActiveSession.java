@@ -55,6 +55,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final LoopClock clock;
     private final ClusterClient client;
     private final LateResponder lateResponder;
+    private final RequestShedder shedder;
     private final GatewayMetrics metrics;
     private final SessionScheduler scheduler;
     private final SessionEntry entry;
@@ -106,6 +107,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         this.clock = clock;
         this.client = client;
         this.lateResponder = lateResponder;
+        shedder = factory.getShedder();
         this.metrics = metrics;
         this.scheduler = scheduler;
         entry = logon.entry();
@@ -118,7 +120,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = factory.createDeliveryTracker(logon);
         sendingTimes = new SendingTimeEstimator(logon.request().sendingTimeNs(), nowNs);
-        flow = factory.createOrderFlow(logon);
+        flow = factory.createOrderFlow(logon, this::trackRefusal);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
         encoder = factory.createEncoder(entry.getSessionId(), identity);
@@ -244,8 +246,17 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         orders.requestReload();
     }
 
-    public void onLocalMessageCommitted() {
-        outbound.onLocalMessageCommitted();
+    public void onLocalMessagesCommitted(int messageCount) {
+        outbound.onLocalMessagesCommitted(messageCount);
+    }
+
+    /** Gives 380=4 to the untransmitted requests that {@code policy} selects, and returns their count. */
+    int refuseRequests(RefusalPolicy policy) {
+        int refusedCount = canSendReports() ? shedder.refuseRequests(policy, flow, orders, outbound, output) : 0;
+        if (refusedCount > 0) {
+            onOutputQueued();
+        }
+        return refusedCount;
     }
 
     @Override
@@ -267,10 +278,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return;
         }
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
-        flow.onReport(reportIndex, report);
         if (report.sessionId() == entry.getSessionId()) {
             orders.trackReport(report);
         }
+        // The refusals that this releases from the queue may name the report's order.
+        flow.onReport(reportIndex, report);
         metrics.reports.increment();
         onOutputQueued();
         if (output.isBacklogged()) {
@@ -671,6 +683,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return PendingAmendments.NOT_PENDING;
         }
         return amendments.onReport(reportIndex, report);
+    }
+
+    private void trackRefusal(DirectBuffer request) {
+        shedder.trackRefusal(request, orders, outbound);
     }
 
     private long getDurableInboundSeqNum() {

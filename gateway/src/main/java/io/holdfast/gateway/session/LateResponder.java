@@ -37,6 +37,7 @@ final class LateResponder {
     private final LoopClock clock;
     private final ClusterClient client;
     private final RecordStream records;
+    private final ResponseRun run;
     private final CopySender copySender;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
@@ -56,12 +57,14 @@ final class LateResponder {
             LoopClock clock,
             ClusterClient client,
             RecordStream records,
+            ResponseRun run,
             CopySender copySender,
             OrderTracker orderTracker,
             GatewayMetrics metrics) {
         this.clock = clock;
         this.client = client;
         this.records = records;
+        this.run = run;
         this.copySender = copySender;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
@@ -74,46 +77,58 @@ final class LateResponder {
             OutboundSequence outbound,
             SessionOutput output,
             boolean isConnected) {
-
+        long backlogBytes = records.getUncommittedBytes();
+        long firstSeqNum = outbound.getNextSeqNum();
         if (!isConnected) {
             flow.removeMassQueries();
         } else if (flow.isMassQueryDue()) {
             refuseLateMassQueries(flow, outbound, output);
         }
+        if (flow.isHeadDue()) {
+            respondToDueRequests(flow, orders, outbound, output, isConnected);
+        }
+        run.finishRun(outbound);
+        if (outbound.getNextSeqNum() != firstSeqNum) {
+            records.skipCommitWait();
+        }
+        flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
+    }
+
+    private void respondToDueRequests(
+            OrderFlow flow,
+            ReportedOrders orders,
+            OutboundSequence outbound,
+            SessionOutput output,
+            boolean isConnected) {
         RequestQueue queue = flow.getQueue();
-        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isHeadDue() && canRespond(output); count++) {
+        for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.canHeadJoinRun() && canRespond(output); count++) {
             wrapHead(queue);
-            long backlogBytes = records.getUncommittedBytes();
             if (flow.isHeadCommitted() && client.getLeaderLink() != null && !isReportOverdue(output)) {
                 orders.trackAmbiguity(request, /* isTransmitted= */ true, outbound.getNextSeqNum());
                 removeUnreportedHead(flow, orders);
             } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
                 return;
-            } else if (request.refusal() == Reason.BUSINESS_REJECTED) {
-                holdRefusal(orders, outbound, isConnected);
-                flow.removeHead();
-            } else if (canRefuse(queue.getHeadRequestNumber() != 0)) {
+            } else if (canRefuse(request, queue.getHeadRequestNumber() != 0)) {
                 if (request.requestType() == RequestType.REPLACE) {
                     holdRefusal(orders, outbound, isConnected);
-                } else if (request.requestType() == RequestType.NEW_ORDER
-                        && (orders.mayLackClOrdIds(outbound.getReportIndex())
-                                || orderTracker.isTableEvicting(orders.getCache()))
-                        && !orderTracker.hasKnownClOrdId(orders.getCache(), request)) {
-                    // A cancel that names an unknown ClOrdID would get no notice.
-                    orderTracker.trackRefusedRequest(
-                            orders.getCache(), request, /* usesUpClOrdId= */ false, clock.getNowNs());
+                } else if (request.requestType() == RequestType.NEW_ORDER) {
+                    orders.trackRefusedOrder(request, outbound.getReportIndex());
                 }
-                sendResponse(flow, outbound, rejects.getBuffer(), encodeLateReject(queue.getHeadRequestNumber() != 0));
+                encodeLateReject(queue.getHeadRequestNumber() != 0);
+                sendResponse(flow, outbound, rejects.getBuffer());
             } else {
                 orders.trackAmbiguity(request, queue.getHeadRequestNumber() != 0, outbound.getNextSeqNum());
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
-                if (isCancel() || !flow.isHeadCommitted()) {
+                if (isCancel(request) || !flow.isHeadCommitted()) {
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, orders, outbound, isConnected);
                 }
-                sendResponse(flow, outbound, notice, noticeLength);
+                if (noticeLength > 0) {
+                    sendResponse(flow, outbound, notice);
+                } else {
+                    flow.removeHead();
+                }
             }
-            flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
         }
     }
 
@@ -130,16 +145,17 @@ final class LateResponder {
         for (int count = 0; count < MAX_RESPONSES_PER_STEP && flow.isMassQueryDue() && canRespond(output); count++) {
             requestBytes.wrap(flow.removeOldestMassQuery());
             request.wrapAndApplyHeader(requestBytes, 0, headerDecoder);
-            sendLateMessage(outbound, rejects.getBuffer(), encodeLateReject(/* isTransmitted= */ true));
+            encodeLateReject(/* isTransmitted= */ true);
+            run.addResponse(outbound, rejects.getBuffer());
         }
     }
 
-    private int encodeLateReject(boolean isTransmitted) {
+    private void encodeLateReject(boolean isTransmitted) {
         metrics.unavailableRejects.increment();
         BusinessRejectReason reason = isTransmitted && changesSubscription()
                 ? BusinessRejectReason.OUTCOME_UNKNOWN
                 : BusinessRejectReason.CLUSTER_UNAVAILABLE;
-        return rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
+        rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
     }
 
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
@@ -169,24 +185,23 @@ final class LateResponder {
     }
 
     /**
-     * A repeat or a refused replace has no report, a mass status or SecurityList waits for its turn, and a notice would only add to a slow reader's backlog.
+     * A repeat has no report, a mass status or SecurityList waits for its turn, and a notice would only add to a slow reader's backlog.
      */
     private boolean isReportOverdue(SessionOutput output) {
         return request.requestType() != RequestType.MASS_STATUS
                 && request.requestType() != RequestType.SECURITY_LIST
                 && request.possDup() != Flag.TRUE
-                && request.refusal() != Reason.BUSINESS_REJECTED
                 && !output.isBrokerBehind(clock.getNowNs());
     }
 
     /** A transmitted query is still answered: it uses up its inbound number, and a takeover may lose the reject. */
-    private boolean canRefuse(boolean isTransmitted) {
+    static boolean canRefuse(OrderRequestDecoder request, boolean isTransmitted) {
         boolean isQuery = Messages.isQuery(request.requestType());
         boolean mayHaveBeenSeen = isTransmitted || request.possDup() == Flag.TRUE || request.possResend() == Flag.TRUE;
-        return isQuery || !(isCancel() || mayHaveBeenSeen);
+        return isQuery || !(isCancel(request) || mayHaveBeenSeen);
     }
 
-    private boolean isCancel() {
+    private static boolean isCancel(OrderRequestDecoder request) {
         return request.requestType() == RequestType.CANCEL || request.requestType() == RequestType.MASS_CANCEL;
     }
 
@@ -201,7 +216,7 @@ final class LateResponder {
             // Another node may commit this copy before the gateway transmits the original again.
             requestEditor.wrap(requestBytes, HEADER_LENGTH).receipt(Receipt.markResubmitted(request.receipt()));
         }
-        if (!isCancel()) {
+        if (!isCancel(request)) {
             requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
             if (requestNumber != 0) {
                 client.expireRequest(requestNumber);
@@ -209,6 +224,8 @@ final class LateResponder {
         }
         if (!isConnected) {
             // No notice can reach the broker unless this epoch commits it, so the request must not outlive the epoch.
+            // It settles the earlier inbound numbers, so it follows their responses.
+            run.finishRun(outbound);
             records.append(requestBytes, 0, requestBytes.capacity());
             return;
         }
@@ -230,11 +247,7 @@ final class LateResponder {
 
     /** Tells the matchers where the request's ClOrdID leads. It precedes the reject's record, so it is durable before the reject. */
     private void holdRefusal(ReportedOrders orders, OutboundSequence outbound, boolean isConnected) {
-        orders.trackAmbiguity(request, /* isTransmitted= */ false, outbound.getNextSeqNum());
-        boolean isInUse = !orderTracker.trackRefusedRequest(
-                orders.getCache(), request, doesRefusalUseUpClOrdId(), clock.getNowNs());
-        orders.onRefusalHeld(
-                outbound.getNextSeqNum(), isInUse || orderTracker.hasMissingClOrdId(orders.getCache(), request));
+        boolean isInUse = !orders.trackRefusedReplace(request, doesRefusalUseUpClOrdId(), outbound.getNextSeqNum());
         requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), isInUse, outbound);
         if (isConnected) {
@@ -275,15 +288,8 @@ final class LateResponder {
     }
 
     /** The request leaves the queue first, so that the response's record counts its inbound number as settled. */
-    private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response, int length) {
+    private void sendResponse(OrderFlow flow, OutboundSequence outbound, DirectBuffer response) {
         flow.removeHead();
-        if (length > 0) {
-            sendLateMessage(outbound, response, length);
-        }
-    }
-
-    private void sendLateMessage(OutboundSequence outbound, DirectBuffer response, int length) {
-        outbound.sendLocalMessage(response, length);
-        records.skipCommitWait();
+        run.addResponse(outbound, response);
     }
 }

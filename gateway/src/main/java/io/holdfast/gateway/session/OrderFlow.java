@@ -21,6 +21,9 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.BitSet;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** One session's requests from arrival to first response: queued, transmitted, then answered by a report or late. */
 final class OrderFlow {
@@ -45,6 +48,8 @@ final class OrderFlow {
     private final RequestQueue queue;
     private final WaitingMassQueries massQueries;
     private final long logonSeqNum;
+    private final Consumer<DirectBuffer> trackRefusal;
+    private final UnsafeBuffer refusedRequest = new UnsafeBuffer();
 
     /** The numbers in the Logon's gap, counted from its start, whose held copies were answered. */
     private final BitSet answeredGapIndexes;
@@ -60,13 +65,16 @@ final class OrderFlow {
 
     private long massQueryProgressWaitClockNs;
 
+    /** {@code trackRefusal} gets each request that was refused out of turn, once all earlier ones have left the queue. */
     OrderFlow(
             LoopClock clock,
             ClusterClient client,
             RequestTranslator translator,
             ByteBudget totalQueued,
             GatewayMetrics metrics,
-            AcceptedLogon logon) {
+            AcceptedLogon logon,
+            Consumer<DirectBuffer> trackRefusal) {
+        this.trackRefusal = trackRefusal;
         this.clock = clock;
         this.client = client;
         this.translator = translator;
@@ -266,9 +274,25 @@ final class OrderFlow {
         return isHeadPastDeadline() && hasHeadWaitedForLeader();
     }
 
+    /** Tells whether the oldest request may get its response together with an earlier one that was due. */
+    boolean canHeadJoinRun() {
+        return isHeadPastDeadline(getRunIntervalNs()) && hasHeadWaitedForLeader();
+    }
+
     private boolean isHeadPastDeadline() {
+        return isHeadPastDeadline(0);
+    }
+
+    private boolean isHeadPastDeadline(long leadTimeNs) {
         return !queue.isEmpty()
-                && clock.getNowNs() - queue.getHeadArrivalNs() >= computeMaxWaitNs(client.getLeaderlessNs());
+                && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs()
+                        >= Math.max(computeMaxWaitNs(client.getLeaderlessNs()), getRunIntervalNs());
+    }
+
+    private long getRunIntervalNs() {
+        return client.getLeaderLink() == null && client.acceptsResponseBlocks()
+                ? Deadlines.RESPONSE_RUN_INTERVAL_NS
+                : 0;
     }
 
     private boolean hasHeadWaitedForLeader() {
@@ -347,6 +371,21 @@ final class OrderFlow {
     void removeHead() {
         int sizeBefore = queue.getSizeBytes();
         queue.removeHead();
+        removeRefusedHeads(sizeBefore);
+    }
+
+    /** Takes note that the untransmitted request at {@code offset} gets a reject. The later offsets stay valid. */
+    void markRefused(int offset) {
+        queue.markRefused(offset);
+        removeRefusedHeads(queue.getSizeBytes());
+    }
+
+    private void removeRefusedHeads(int sizeBefore) {
+        while (queue.isHeadRefused()) {
+            refusedRequest.wrap(queue.getBuffer(), queue.getHeadOffset(), queue.getHeadLength());
+            trackRefusal.accept(refusedRequest);
+            queue.removeHead();
+        }
         accountQueuedBytes(sizeBefore);
     }
 

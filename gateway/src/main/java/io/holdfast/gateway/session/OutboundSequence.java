@@ -24,6 +24,11 @@ final class OutboundSequence {
     private long nextSeqNum;
     private long reportIndex;
     private long uncommittedLocalCount;
+    // The responses that wait for their record: their count, where they start in the output, and what they settle.
+    private int unrecordedCount;
+    private long unrecordedPosition;
+    private long unrecordedInboundSeqNum;
+
     private long recordedProgress;
     private long lastHeldSeqNum;
     private long lastStoredSeqNum;
@@ -73,10 +78,12 @@ final class OutboundSequence {
         return uncommittedLocalCount;
     }
 
-    void onLocalMessageCommitted() {
-        if (uncommittedLocalCount-- == 0) {
-            throw new IllegalStateException("session " + sessionId + " has no uncommitted local message");
+    void onLocalMessagesCommitted(int messageCount) {
+        if (messageCount > uncommittedLocalCount) {
+            throw new IllegalStateException("messageCount is " + messageCount + ", but session " + sessionId + " has "
+                    + uncommittedLocalCount + " uncommitted local messages");
         }
+        uncommittedLocalCount -= messageCount;
     }
 
     /** Also true after {@link #omitLogout}. */
@@ -157,13 +164,30 @@ final class OutboundSequence {
 
     /** Sends the PendingNotice or BusinessReject at the start of {@code body}, which a resend will reproduce. */
     void sendLocalMessage(DirectBuffer body, int length) {
-        beginLocalRecord();
-        output.holdUntil(recordWriter.appendRecord(body, length));
+        queueResponse(body);
+        recordResponses(body, length);
+    }
+
+    /** Numbers a PendingNotice or BusinessReject. {@link #recordResponses} must follow before any other message, record or flush. */
+    void queueResponse(DirectBuffer body) {
+        if (unrecordedCount++ == 0) {
+            unrecordedPosition = output.getMessages().getTail();
+        }
+        unrecordedInboundSeqNum = durableInboundSeqNum.getAsLong();
+        uncommittedLocalCount++;
         if (!hasSentLogout) {
             lastStoredSeqNum = nextSeqNum;
         }
         encoder.writeStoredMessage(
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
+    }
+
+    /** Appends the record of the queued responses, whose block or only message starts {@code body}. */
+    void recordResponses(DirectBuffer body, int length) {
+        // The request whose response did not fit in the block has already left the queue.
+        beginRecord().seqNum(nextSeqNum - unrecordedCount).nextInboundSeqNum(unrecordedInboundSeqNum);
+        output.holdUntil(unrecordedPosition, recordWriter.appendRecord(body, length));
+        unrecordedCount = 0;
     }
 
     /** Records the numbering so far and returns the watermark's position in the record stream. */

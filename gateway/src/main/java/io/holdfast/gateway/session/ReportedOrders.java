@@ -115,11 +115,23 @@ final class ReportedOrders implements Fetch {
         }
     }
 
-    /** {@code seqNum} is that of the reject. Only the matchers know whether a close has freed a ClOrdID that is in use here. */
-    void onRefusalHeld(long seqNum, boolean isClOrdIdInUse) {
+    /** Takes note of a replace whose reject has {@code seqNum} at most. Returns false if it is a duplicate. */
+    boolean trackRefusedReplace(OrderRequestDecoder request, boolean usesUpClOrdId, long seqNum) {
+        trackAmbiguity(request, /* isTransmitted= */ false, seqNum);
+        boolean isFirstUse = orderTracker.trackRefusedRequest(cache, request, usesUpClOrdId, clock.getNowNs());
         awaitedSeqNum = seqNum;
-        needsReload |= isClOrdIdInUse;
+        // Only the matchers know whether a close has freed a ClOrdID that is in use here.
+        needsReload |= !isFirstUse || orderTracker.hasMissingClOrdId(cache, request);
         refusalDayStartNs = Math.min(refusalDayStartNs, orderTracker.getReportedDayStartNs());
+        return isFirstUse;
+    }
+
+    /** Takes note of a refused new order, if a cancel that names an unknown ClOrdID would get no notice. */
+    void trackRefusedOrder(OrderRequestDecoder request, long sentReportIndex) {
+        if ((mayLackClOrdIds(sentReportIndex) || orderTracker.isTableEvicting(cache))
+                && !orderTracker.hasKnownClOrdId(cache, request)) {
+            orderTracker.trackRefusedRequest(cache, request, /* usesUpClOrdId= */ false, clock.getNowNs());
+        }
     }
 
     /** See {@link OrderTracker#trackAmbiguity}. {@code nextSeqNum} is the session's next outbound MsgSeqNum. */

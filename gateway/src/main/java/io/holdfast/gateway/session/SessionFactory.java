@@ -21,7 +21,9 @@ import io.holdfast.gateway.order.OrderTable;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.PendingAmendments;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
 
 /** Creates the parts of each {@link ActiveSession}, and gives each part only the shared services that it uses. */
 public final class SessionFactory {
@@ -42,6 +44,7 @@ public final class SessionFactory {
     private final long slowReaderTimeoutNs;
     private final RecordWriter recordWriter;
     private final LateResponder lateResponder;
+    private final RequestShedder shedder;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final OrderTracker orderTracker;
@@ -77,7 +80,9 @@ public final class SessionFactory {
         orderTracker = new OrderTracker(
                 () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::shiftReportTime);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
-        lateResponder = new LateResponder(clock, client, records, copySender, orderTracker, metrics);
+        ResponseRun run = new ResponseRun(client);
+        lateResponder = new LateResponder(clock, client, records, run, copySender, orderTracker, metrics);
+        shedder = new RequestShedder(clock, client, records, run);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
 
@@ -99,8 +104,12 @@ public final class SessionFactory {
                 host, identity, rules, logon.request(), logon.grant().nextInboundSeqNum(), clock.getNowNs());
     }
 
-    OrderFlow createOrderFlow(AcceptedLogon logon) {
-        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon);
+    RequestShedder getShedder() {
+        return shedder;
+    }
+
+    OrderFlow createOrderFlow(AcceptedLogon logon, Consumer<DirectBuffer> trackRefusal) {
+        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon, trackRefusal);
     }
 
     RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {

@@ -120,7 +120,7 @@ final class GatewayDriver implements Agent, ClusterListener {
     public void onCommittedInDoubt(int sessionId) {}
 
     @Override
-    public void onLocalMessageCommitted(int sessionId, int sessionEpoch) {}
+    public void onLocalMessagesCommitted(int sessionId, int sessionEpoch, int messageCount) {}
 
     @Override
     public long getDirectoryVersion() {

@@ -1,0 +1,167 @@
+package io.holdfast.gateway.session;
+
+import static io.holdfast.protocol.Messages.HEADER_LENGTH;
+
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.gateway.order.OrderCache;
+import io.holdfast.gateway.order.RequestQueue;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BusinessRejectReason;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongHashSet;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Refuses untransmitted requests of a session under overload. The rejects go ahead of the requests that it keeps, so cancels
+ * between them do not split their run. See journal/decisions/response-runs.md.
+ */
+final class RequestShedder {
+    private static final int MAX_RETAINED_KEY_COUNT = 512;
+
+    private final LoopClock clock;
+    private final ClusterClient client;
+    private final RecordStream records;
+    private final ResponseRun run;
+    private final BusinessRejectWriter rejects = new BusinessRejectWriter();
+    private final UnsafeBuffer requestBytes = new UnsafeBuffer();
+    private final UnsafeBuffer clOrdId = new UnsafeBuffer();
+    private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
+    private final OrderRequestDecoder request = new OrderRequestDecoder();
+    private final OrderRequestDecoder trackedRequest = new OrderRequestDecoder();
+    private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
+    private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final ExpandableArrayBuffer heldBytes = new ExpandableArrayBuffer();
+    private final HeldRequestEncoder held = new HeldRequestEncoder();
+
+    /** Of the ClOrdIDs and OrigClOrdIDs of the requests that the current call has kept. */
+    private final LongHashSet keptKeys = new LongHashSet();
+
+    /** The number that the reject of a request will get, while that request is leaving the queue. Otherwise 0. */
+    private long currentRejectSeqNum;
+
+    RequestShedder(LoopClock clock, ClusterClient client, RecordStream records, ResponseRun run) {
+        this.clock = clock;
+        this.client = client;
+        this.records = records;
+        this.run = run;
+    }
+
+    /** Returns how many requests it has refused, which is none before cluster version 5. */
+    int refuseRequests(
+            RefusalPolicy policy,
+            OrderFlow flow,
+            ReportedOrders orders,
+            OutboundSequence outbound,
+            SessionOutput output) {
+        RequestQueue queue = flow.getQueue();
+        long backlogBytes = records.getUncommittedBytes();
+        int refusedCount = 0;
+        int offset = queue.findFirstUntransmitted();
+        while (offset != RequestQueue.NO_OFFSET && canRefuseMore(output)) {
+            int nextOffset = queue.findNextUntransmitted(offset);
+            wrapRequest(queue, offset);
+            RefusalPolicy.Action action =
+                    canRefuse(orders.getCache()) ? policy.selectAction(queue, offset) : RefusalPolicy.Action.KEEP;
+            if (action == RefusalPolicy.Action.STOP) {
+                break;
+            }
+            if (action == RefusalPolicy.Action.REFUSE) {
+                refuseRequest(flow, offset, outbound);
+                refusedCount++;
+            } else {
+                addKeptKeys(orders.getCache());
+            }
+            offset = nextOffset;
+        }
+        run.finishRun(outbound);
+        flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
+        clearKeptKeys();
+        return refusedCount;
+    }
+
+    /** Takes note of a request that was refused here, once the outcomes of all earlier ones are known. */
+    void trackRefusal(DirectBuffer refused, ReportedOrders orders, OutboundSequence outbound) {
+        trackedRequest.wrapAndApplyHeader(refused, 0, headerDecoder);
+        if (trackedRequest.requestType() == RequestType.REPLACE) {
+            orders.trackRefusedReplace(
+                    trackedRequest,
+                    /* usesUpClOrdId= */ true,
+                    Math.max(outbound.getNextSeqNum() - 1, currentRejectSeqNum));
+        } else if (trackedRequest.requestType() == RequestType.NEW_ORDER) {
+            orders.trackRefusedOrder(trackedRequest, outbound.getReportIndex());
+        }
+    }
+
+    private boolean canRefuseMore(SessionOutput output) {
+        return client.acceptsResponseBlocks()
+                && !records.isFull()
+                && output.hasLeaseCapacity(client.getSequenceLease());
+    }
+
+    private void wrapRequest(RequestQueue queue, int offset) {
+        requestBytes.wrap(queue.getBuffer(), offset, queue.getLength(offset));
+        request.wrapAndApplyHeader(requestBytes, 0, headerDecoder).wrapClOrdId(clOrdId);
+        request.wrapOrigClOrdId(origClOrdId);
+    }
+
+    /** The matchers learn of a refused replace before the kept requests, which must not change where a ClOrdID leads. */
+    private boolean canRefuse(OrderCache cache) {
+        return LateResponder.canRefuse(request, /* isTransmitted= */ false)
+                && (request.requestType() != RequestType.REPLACE
+                        || !(isKept(cache, clOrdId) || isKept(cache, origClOrdId)));
+    }
+
+    private boolean isKept(OrderCache cache, DirectBuffer text) {
+        return !keptKeys.isEmpty()
+                && text.capacity() > 0
+                && keptKeys.contains(cache.computeKey(text, 0, text.capacity()));
+    }
+
+    private void addKeptKeys(OrderCache cache) {
+        keptKeys.add(cache.computeKey(clOrdId, 0, clOrdId.capacity()));
+        keptKeys.add(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
+    }
+
+    /** Clearing takes time in proportion to the capacity, which one long queue must not leave high. */
+    private void clearKeptKeys() {
+        boolean isOversized = keptKeys.size() > MAX_RETAINED_KEY_COUNT;
+        keptKeys.clear();
+        if (isOversized) {
+            keptKeys.compact();
+        }
+    }
+
+    private void refuseRequest(OrderFlow flow, int offset, OutboundSequence outbound) {
+        rejects.encodeUnavailableReject(request, BusinessRejectReason.OVERLOADED, clock.getEpochNs());
+        if (request.requestType() == RequestType.REPLACE) {
+            appendRefusedReplace(outbound);
+        }
+        currentRejectSeqNum = outbound.getNextSeqNum();
+        flow.markRefused(offset);
+        currentRejectSeqNum = 0;
+        run.addResponse(outbound, rejects.getBuffer());
+    }
+
+    /** It precedes the reject's record, so it is durable before the reject. It has no copy, because a leader commits it. */
+    private void appendRefusedReplace(OutboundSequence outbound) {
+        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
+        held.wrapAndApplyHeader(heldBytes, 0, headerEncoder)
+                .logonId(outbound.getLogonId())
+                .firstSeqNum(Messages.UNORDERED_FIRST_SEQ_NUM)
+                .orderId(0)
+                .isClOrdIdInUse(Flag.FALSE)
+                .putRequest(requestBytes, 0, requestBytes.capacity());
+        records.append(heldBytes, 0, held.limit());
+    }
+}
