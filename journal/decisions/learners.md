@@ -33,5 +33,15 @@ entry and no cluster version, and nothing can wait for a learner by mistake.
 
 ## Not holding back the log
 
-Learners have their own snapshot server, whose transfers the snapshot manager does not see. The price is that a download fails when its source
-publishes the next snapshot. A standby on a slow link will need resumable downloads, or a lease on the files.
+Learners have their own snapshot server, whose transfers the snapshot manager does not see. So a transfer fails when its source
+publishes the next snapshot. At first it then started from nothing. Five seeds of 1,500 had a learner that never became current: 5.9 MB
+at 1 MiB/s, against a snapshot every 1.5 s. A day's reports at a peak's snapshot rate are the same case.
+
+| option | outcome |
+| --- | --- |
+| The source retains its snapshot, as for a voter | Rejected without a build. It retains at most ten cycles of log, so the same failure only moves to a larger state, and a learner would use a voter's disk. |
+| Keep complete files, and compare the end of each with the source in every attempt | Rejected by arithmetic. It costs a request a file, so with enough files the comparisons alone outlast a snapshot. |
+| **Keep complete files, and compare again only for another source or term** | Chosen. All five seeds catch up. |
+
+The next attempt goes to the same source, whose snapshot is then the newest, and first fetches the files that the previous snapshot had too.
+The image therefore comes last. Voters still start from nothing, because their disk budget does not count kept files.

@@ -35,7 +35,8 @@ instead links orders by session, instrument, side and time in force. From cluste
 orders of such a scope, so the builder needs no barrier values.
 
 Consecutive bulk cancels are merged and sorted by OrderID. The order must be the same after a restore, and removing a close's
-orders session by session would show which of them have one owner. The sort runs on the feed's loop.
+orders session by session would show which of them have one owner. The feed's loop sorts runs of 8,192
+OrderIDs, one a step, and merges them as it publishes. One sort of 10 million would have stopped its heartbeats.
 
 ## Snapshots
 

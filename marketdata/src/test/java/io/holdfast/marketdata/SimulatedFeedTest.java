@@ -209,6 +209,23 @@ class SimulatedFeedTest {
     }
 
     @Test
+    void subscriberReturnsToItsLearnerIfOnlyThatHasItsPosition() {
+        startLearners(6, ClusterVersion.LATEST);
+        RecordingSubscriber subscriber = addSubscriber(0, 1);
+        nodes[0].pause();
+        commitBids(0, 10);
+        waitUntil(learners[1]::hasAppliedLog);
+        restoreSecondLearner();
+
+        waitUntil(() -> subscriber.failures.contains(FeedClient.Failure.POSITION_UNAVAILABLE));
+        nodes[0].resume();
+        waitForFeed(subscriber);
+
+        assertThat(subscriber.snapshotCount).isEqualTo(1);
+        assertThat(subscriber.messagesByNumber).hasSize(10);
+    }
+
+    @Test
     void snapshotsDuringTradingLeadToTheSameBooks() {
         startLearners(5, ClusterVersion.LATEST);
         RecordingSubscriber reference = addSubscriber(0);

@@ -52,6 +52,11 @@ final class LearnerMember extends ClusterMember {
     }
 
     @Override
+    public String toString() {
+        return super.toString() + " (" + learner.findNote() + ")";
+    }
+
+    @Override
     void requestShutdown(Runnable onDone) {
         learner.requestShutdown(onDone);
     }

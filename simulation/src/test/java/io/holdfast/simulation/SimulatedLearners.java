@@ -8,6 +8,7 @@ import io.holdfast.loadgen.feed.FeedRecording;
 import io.holdfast.loadgen.feed.FeedStatistics;
 import io.holdfast.loadgen.feed.SubscriberFleet;
 import io.holdfast.loadgen.options.FeedOptions;
+import io.holdfast.marketdata.client.FeedClient;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedDisk;
@@ -54,6 +55,7 @@ final class SimulatedLearners {
     private final SubscriberFleet subscribers;
     private final Map<LearnerMember, SimulatedDisk.Image> oldDisks = new HashMap<>();
     private boolean injectsFaults;
+    private long lastFaultNs;
 
     SimulatedLearners(Simulation simulation, Supplier<Phase> phaseSource) {
         this.simulation = simulation;
@@ -110,10 +112,17 @@ final class SimulatedLearners {
     }
 
     void waitUntilSubscribed() {
+        try {
+            simulation.cluster.waitUntil(
+                    "the learners are current",
+                    () -> members.stream().allMatch(learner -> learner.hasState(NodeState.LEARNER)));
+        } catch (AssertionError e) {
+            throw new AssertionError(e.getMessage() + ", " + members, e);
+        }
+        // Until its timeout, a subscriber of a learner that has lost power still counts as subscribed.
         simulation.cluster.waitUntil(
-                "the learners are current",
-                () -> members.stream().allMatch(learner -> learner.hasState(NodeState.LEARNER)));
-        simulation.cluster.waitUntil("the subscribers are served", subscribers::isSubscribed);
+                "the subscribers are served",
+                () -> simulator.getNowNs() > lastFaultNs + FeedClient.SILENCE_TIMEOUT_NS && subscribers.isSubscribed());
     }
 
     FeedRecording finishRecording() {
@@ -145,6 +154,7 @@ final class SimulatedLearners {
         Fault fault = Draws.drawValue(random, List.of(Fault.values()));
         simulation.report.printTrace(() -> fault + " of " + learner.id);
         simulation.report.addCount("learner faults", 1);
+        lastFaultNs = simulator.getNowNs();
         switch (fault) {
             case PAUSE -> node.pause();
             case PARTITION ->

@@ -85,6 +85,7 @@ public final class LearnerLog implements Agent, LinkHandler {
                 limits.segmentBytes());
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, voterCount, config.snapshotBytesPerSecond());
+        installer.enableResumption();
         repair = new StorageRepair(
                 environment,
                 log,

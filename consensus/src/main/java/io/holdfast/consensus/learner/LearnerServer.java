@@ -18,6 +18,7 @@ import io.holdfast.consensus.wire.Inbox;
 import io.holdfast.consensus.wire.Outbox;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
@@ -37,15 +38,20 @@ public final class LearnerServer implements LinkHandler {
 
     private static final int MAX_QUEUED_BYTES = 256 * 1024;
 
+    /** Leaves the disk and the network to the commits. A learner applies entries more slowly anyway. */
+    private static final long CATCH_UP_BYTES_PER_SECOND = 128 << 20;
+
     /** One learner's position. It outlasts the link, because its reader has buffers. */
     private static final class Cursor {
         final int learner;
         final LogReader reader;
+        final IoPacer pacer;
         long sentIndex = NOT_SUBSCRIBED;
         long probeTimeNs;
         boolean isUpdateDue;
 
-        Cursor(int learner, LogReader reader) {
+        Cursor(int learner, LogReader reader, IoPacer pacer) {
+            this.pacer = pacer;
             this.learner = learner;
             this.reader = reader;
         }
@@ -55,6 +61,7 @@ public final class LearnerServer implements LinkHandler {
     private final Inbox inbox = new Inbox();
     private final EntryRange range = new EntryRange();
     private final List<Cursor> cursors = new ArrayList<>();
+    private final Environment environment;
     private final Clock clock;
     private final LogStore log;
     private final VoterView voter;
@@ -64,6 +71,7 @@ public final class LearnerServer implements LinkHandler {
 
     public LearnerServer(
             Environment environment, LogStore log, SnapshotManager snapshots, StorageLimits limits, VoterView voter) {
+        this.environment = environment;
         this.log = log;
         this.voter = voter;
         clock = environment.getClock();
@@ -158,6 +166,7 @@ public final class LearnerServer implements LinkHandler {
         long lastIndex = cursor.sentIndex;
         if (lastIndex >= log.getBaseIndex()
                 && lastIndex < confirmableIndex
+                && cursor.pacer.isDue(clock.getNanoTime())
                 && cursor.reader.read(lastIndex + 1, maxMessageBytes, range)) {
             for (; lastIndex < Math.min(range.getLastIndex(), confirmableIndex); lastIndex++) {
                 length += Entries.getEncodedLength(range.getBuffer(), range.getOffset() + length);
@@ -178,6 +187,9 @@ public final class LearnerServer implements LinkHandler {
             return 0;
         }
         cursor.sentIndex = lastIndex;
+        if (lastIndex < confirmableIndex) {
+            cursor.pacer.onTransferred(length, clock.getNanoTime());
+        }
         return 1;
     }
 
@@ -186,7 +198,8 @@ public final class LearnerServer implements LinkHandler {
                 .filter(cursor -> cursor.learner == learner)
                 .findFirst()
                 .orElseGet(() -> {
-                    cursors.add(new Cursor(learner, log.createReader(1)));
+                    cursors.add(new Cursor(
+                            learner, log.createReader(1), new IoPacer(environment, CATCH_UP_BYTES_PER_SECOND)));
                     return cursors.getLast();
                 });
     }

@@ -10,9 +10,9 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One transfer of a snapshot's extents into the staging area, with a window of chunks in flight and a rate limit.
- * Of a held file it fetches only the end, and compares it: a forced recovery leaves valid files of another history behind.
+ * Of a held file, or one that an earlier transfer has staged, it fetches only the end, and compares it: a forced recovery leaves valid files of another history behind.
  */
 final class SnapshotDownload {
     static final int BUFFER_COUNT = SnapshotServer.WINDOW_CHUNKS / SnapshotServer.CHUNKS_PER_DISK_ACCESS;
@@ -32,10 +32,16 @@ final class SnapshotDownload {
     private final int chunkBytes;
     private final ArrayDeque<WriteTask> freeTasks = new ArrayDeque<>();
     private final ArrayDeque<WriteTask> requestedTasks = new ArrayDeque<>();
-    private final Set<FileExtent> heldFiles;
+    private final DownloadProgress progress;
+
+    /** The paths of the extents that this transfer need not fetch. */
+    private final Map<FileExtent, String> localPaths = new HashMap<>();
+
     private final ArrayDeque<Integer> pendingExtentIndexes = new ArrayDeque<>();
     private long nextPosition;
     private boolean hasFailed;
+    private boolean hasCompletedFile;
+    private boolean isCancelled;
 
     // Used on the worker only.
     private final Checksum checksum = new Checksum();
@@ -44,11 +50,12 @@ final class SnapshotDownload {
     SnapshotDownload(
             long transferId,
             Snapshot snapshot,
-            Set<FileExtent> heldFiles,
+            List<FileExtent> heldFiles,
+            DownloadProgress progress,
             StagingArea stagingArea,
             Worker worker,
             List<ByteBuffer> buffers) {
-        this.heldFiles = new HashSet<>(heldFiles);
+        this.progress = progress;
         this.transferId = transferId;
         this.snapshot = snapshot;
         this.stagingArea = stagingArea;
@@ -57,15 +64,58 @@ final class SnapshotDownload {
         for (ByteBuffer bytes : buffers) {
             freeTasks.add(new WriteTask(bytes));
         }
-        IntStream.range(0, snapshot.extents().size()).forEach(pendingExtentIndexes::add);
+        heldFiles.forEach(extent -> localPaths.put(extent, extent.path()));
+        for (int index : progress.orderExtents(snapshot)) {
+            FileExtent extent = snapshot.extents().get(index);
+            String stagedPath = progress.findStagedPath(extent);
+            if (stagedPath != null) {
+                localPaths.put(extent, stagedPath);
+            }
+            if (!isLocal(index) || !progress.isConfirmed(extent)) {
+                pendingExtentIndexes.add(index);
+            }
+        }
     }
 
-    /** Returns where each extent lies once the download is complete. */
+    /** Returns where each extent lies after {@link #adoptStagedFiles}. */
     List<String> listPaths() {
         return IntStream.range(0, snapshot.extents().size())
-                .mapToObj(index ->
-                        isHeld(index) ? snapshot.extents().get(index).path() : StagingArea.getPath(transferId, index))
+                .mapToObj(index -> {
+                    FileExtent extent = snapshot.extents().get(index);
+                    return extent.path().equals(localPaths.get(extent))
+                            ? extent.path()
+                            : StagingArea.getPath(transferId, index);
+                })
                 .toList();
+    }
+
+    /** Gives the files of earlier transfers the names of this complete one. Runs on the worker. */
+    void adoptStagedFiles() {
+        List<String> paths = listPaths();
+        for (int index = 0; index < paths.size(); index++) {
+            String localPath = localPaths.get(snapshot.extents().get(index));
+            if (localPath != null && !localPath.equals(paths.get(index))) {
+                stagingArea.renameIfPresent(localPath, paths.get(index));
+            }
+        }
+    }
+
+    int getLocalFileCount() {
+        return localPaths.size();
+    }
+
+    long countMissingBytes() {
+        return snapshot.getByteCount()
+                - localPaths.keySet().stream().mapToLong(FileExtent::length).sum();
+    }
+
+    boolean hasCompletedFile() {
+        return hasCompletedFile;
+    }
+
+    /** The writes that are still running no longer count as progress. */
+    void cancelWrites() {
+        isCancelled = true;
     }
 
     Snapshot getSnapshot() {
@@ -94,8 +144,8 @@ final class SnapshotDownload {
         long extentLength = snapshot.extents().get(extentIndex).length();
         WriteTask task = freeTasks.remove();
         task.extentIndex = extentIndex;
-        task.isComparison = isHeld(extentIndex);
-        if (task.isComparison) {
+        task.comparedPath = localPaths.get(snapshot.extents().get(extentIndex));
+        if (task.comparedPath != null) {
             nextPosition = Math.max(0, extentLength / DiskFile.BLOCK_SIZE - 1) * DiskFile.BLOCK_SIZE;
         }
         task.position = nextPosition;
@@ -138,8 +188,8 @@ final class SnapshotDownload {
         }
     }
 
-    private boolean isHeld(int extentIndex) {
-        return heldFiles.contains(snapshot.extents().get(extentIndex));
+    private boolean isLocal(int extentIndex) {
+        return localPaths.containsKey(snapshot.extents().get(extentIndex));
     }
 
     private final class WriteTask implements Worker.Task {
@@ -151,8 +201,8 @@ final class SnapshotDownload {
         private final int[] expectedChecksums = new int[SnapshotServer.CHUNKS_PER_DISK_ACCESS];
         private int receivedChunkCount;
         private boolean isIntact;
-        private boolean isComparison;
-        private boolean isHeldFileEqual;
+        private @Nullable String comparedPath;
+        private boolean isLocalFileEqual;
 
         WriteTask(ByteBuffer bytes) {
             this.bytes = bytes;
@@ -180,11 +230,9 @@ final class SnapshotDownload {
                 isIntact &= checksum.computeChecksum(bytes, start, start + getChunkLength(index))
                         == expectedChecksums[index];
             }
-            if (isComparison) {
-                isHeldFileEqual = stagingArea.hasContent(
-                        snapshot.extents().get(extentIndex).path(),
-                        position,
-                        bytes.clear().limit(length));
+            if (comparedPath != null) {
+                isLocalFileEqual = stagingArea.hasContent(
+                        comparedPath, position, bytes.clear().limit(length));
                 return;
             }
             if (openFile == null) {
@@ -201,11 +249,22 @@ final class SnapshotDownload {
         @Override
         public void onComplete() {
             hasFailed |= !isIntact;
-            if (isComparison && !isHeldFileEqual) {
-                heldFiles.remove(snapshot.extents().get(extentIndex));
+            freeTasks.add(this);
+            FileExtent extent = snapshot.extents().get(extentIndex);
+            if (hasFailed || isCancelled || position + length < extent.length()) {
+                return;
+            }
+            if (comparedPath == null) {
+                progress.onStaged(extent, StagingArea.getPath(transferId, extentIndex));
+                hasCompletedFile = true;
+            } else if (isLocalFileEqual) {
+                progress.onConfirmed(extent);
+                hasCompletedFile = true;
+            } else {
+                progress.onMismatch(extent);
+                localPaths.remove(extent);
                 pendingExtentIndexes.add(extentIndex);
             }
-            freeTasks.add(this);
         }
     }
 }

@@ -55,6 +55,7 @@ public final class SnapshotInstaller {
     private final int memberCount;
     private final IoPacer pacer;
     private final SourceRates sourceRates;
+    private final DownloadProgress progress = new DownloadProgress();
     private Phase phase = Phase.IDLE;
     private @Nullable SnapshotDownload download;
     private int source;
@@ -68,6 +69,7 @@ public final class SnapshotInstaller {
     private long lastProgressNs;
     private boolean isRepair;
     private boolean isThrottled = true;
+    private boolean isResumable;
 
     /** A cancelled transfer's preparation may still run, and the next transfer waits for it. */
     private boolean isPreparing;
@@ -122,6 +124,14 @@ public final class SnapshotInstaller {
         this.isThrottled = isThrottled;
     }
 
+    /**
+     * Keeps the complete files of a cancelled transfer for the next one. A replica for which no source retains its snapshot needs
+     * that. A voter would only spend disk space that its budget does not count.
+     */
+    public void enableResumption() {
+        isResumable = true;
+    }
+
     public boolean canRequestRepair(long nowNs) {
         return phase == Phase.IDLE && nowNs - lastProgressNs >= REPAIR_INTERVAL_NS;
     }
@@ -135,7 +145,7 @@ public final class SnapshotInstaller {
     public void cancelDownload(String reason) {
         if (!isRepair) {
             resetSourceSelection();
-            cancelTransfer(reason);
+            abandonTransfer(reason);
         }
     }
 
@@ -143,7 +153,7 @@ public final class SnapshotInstaller {
     public void cancelRepair() {
         if (isRepair) {
             resetSourceSelection();
-            cancelTransfer("the damage is repaired");
+            abandonTransfer("the damage is repaired");
         }
     }
 
@@ -165,6 +175,15 @@ public final class SnapshotInstaller {
         }
     }
 
+    /** Cancels the transfer, and deletes what earlier ones have kept. */
+    private void abandonTransfer(String reason) {
+        if (phase != Phase.VERIFYING && download == null && progress.hasStagedFiles()) {
+            worker.submit(new CallbackTask(() -> stagingArea.retainFiles(Set.of()), () -> {}));
+        }
+        progress.clearFiles();
+        cancelTransfer(reason);
+    }
+
     private void cancelTransfer(String reason) {
         if (phase == Phase.VERIFYING) {
             // The staged files are in use. Whether they are still needed is decided afterwards.
@@ -176,11 +195,17 @@ public final class SnapshotInstaller {
         download = null;
         if (cancelled != null) {
             LOG.info("Snapshot download from matcher-{} is cancelled: {}", source, reason);
+            cancelled.cancelWrites();
+            // A complete transfer has renamed the files.
+            if (!isResumable || phase != Phase.DOWNLOADING) {
+                progress.clearFiles();
+            }
+            Set<String> keptPaths = progress.listStagedPaths();
             phase = Phase.CLEANING;
             worker.submit(new CallbackTask(
                     () -> {
                         cancelled.closeFile();
-                        stagingArea.clear();
+                        stagingArea.retainFiles(keptPaths);
                     },
                     () -> phase = Phase.IDLE));
         } else if (phase == Phase.AWAITING_OFFER || phase == Phase.PREPARING) {
@@ -207,6 +232,9 @@ public final class SnapshotInstaller {
         if (isCurrent(member, refusedTransferId)) {
             if (phase == Phase.AWAITING_OFFER) {
                 sourceRates.recordRefusal(member);
+            } else if (isResumable && download != null && download.hasCompletedFile()) {
+                // This source has just replaced its snapshot, so it will keep the new one for longest.
+                replacementSource = member;
             }
             cancelTransfer("the source no longer has the snapshot");
         }
@@ -228,16 +256,16 @@ public final class SnapshotInstaller {
         if (phase != Phase.PREPARING) {
             return;
         }
-        long byteCount = snapshot.getByteCount()
-                - heldFiles.stream().mapToLong(FileExtent::length).sum();
+        progress.startAttempt(snapshot, source);
+        download = new SnapshotDownload(transferId, snapshot, heldFiles, progress, stagingArea, worker, buffers);
+        long byteCount = download.countMissingBytes();
         sourceRates.startDownload(byteCount);
         LOG.info(
                 "Downloading the snapshot at entry {}, {} bytes, from matcher-{}; {} of its files are already here",
                 snapshot.index(),
                 byteCount,
                 source,
-                heldFiles.size());
-        download = new SnapshotDownload(transferId, snapshot, Set.copyOf(heldFiles), stagingArea, worker, buffers);
+                download.getLocalFileCount());
         phase = Phase.DOWNLOADING;
     }
 
@@ -269,8 +297,12 @@ public final class SnapshotInstaller {
             cancelTransfer("a chunk is damaged or out of order");
         } else if (current.isComplete()) {
             phase = Phase.SYNCING;
-            worker.submit(
-                    new CallbackTask(stagingArea::sync, () -> onStaged(current.getSnapshot(), current.listPaths())));
+            worker.submit(new CallbackTask(
+                    () -> {
+                        current.adoptStagedFiles();
+                        stagingArea.sync();
+                    },
+                    () -> onStaged(current.getSnapshot(), current.listPaths())));
         } else if (!replaceSlowSource()) {
             while (current.canRequestChunks() && (!isThrottled || pacer.isDue(nowNs))) {
                 long byteCount = current.requestChunks(outbox, source);
@@ -303,15 +335,20 @@ public final class SnapshotInstaller {
             case SnapshotCheck.Intact _
             when isNeeded(snapshot) -> {
                 download = null;
+                if (isResumable) {
+                    progress.onInstalled();
+                } else {
+                    progress.clearFiles();
+                }
                 hasAskedPreferredSource = false;
                 resetSourceSelection();
                 manager.endDownload();
                 manager.replaceState(snapshot, transferId);
             }
-            case SnapshotCheck.Intact _ -> cancelTransfer("the log has caught up");
+            case SnapshotCheck.Intact _ -> abandonTransfer("the log has caught up");
             case SnapshotCheck.Damaged(String description) -> {
                 LOG.warn("The snapshot from matcher-{} is damaged: {}", source, description);
-                cancelTransfer("it is damaged");
+                abandonTransfer("it is damaged");
             }
             case SnapshotCheck.UnknownVersion(String description) -> environment.stopNode(description);
         }

@@ -45,9 +45,7 @@ final class StagingArea {
                 transferId != 0 && extentIndex < snapshot.extents().size();
                 extentIndex++) {
             String path = snapshot.extents().get(extentIndex).path();
-            if (disk.hasFile(getPath(transferId, extentIndex))) {
-                disk.renameFile(getPath(transferId, extentIndex), path);
-            }
+            renameIfPresent(getPath(transferId, extentIndex), path);
             for (int end = path.indexOf('/'); end > 0 && disk.hasFile(path); end = path.indexOf('/', end + 1)) {
                 directories.add(path.substring(0, end));
             }
@@ -56,12 +54,21 @@ final class StagingArea {
         if (transferId != 0) {
             sync();
         }
-        clear();
+        retainFiles(Set.of());
     }
 
-    void clear() {
+    void renameIfPresent(String sourcePath, String targetPath) {
+        if (disk.hasFile(sourcePath)) {
+            disk.renameFile(sourcePath, targetPath);
+        }
+    }
+
+    /** Deletes every staged file but those at {@code paths}. */
+    void retainFiles(Set<String> paths) {
         for (String name : disk.listFiles(DIRECTORY)) {
-            disk.deleteFile(DIRECTORY + "/" + name);
+            if (!paths.contains(DIRECTORY + "/" + name)) {
+                disk.deleteFile(DIRECTORY + "/" + name);
+            }
         }
     }
 

@@ -13,10 +13,12 @@ import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Folds the entries into one hash. Its snapshot is a file of several chunks, derived from that hash, and an empty file. */
@@ -34,6 +36,9 @@ final class HashStateMachine implements StateMachine {
     private long appliedIndex;
     private long hash;
     boolean isStuck;
+
+    /** Each snapshot has this many further files, which never change. */
+    int sealedFileCount;
 
     /** A download finds this file in the state directory, with the right length and other content. */
     FileExtent foreignFile;
@@ -84,6 +89,10 @@ final class HashStateMachine implements StateMachine {
         assertThat(index).isEqualTo(appliedIndex);
         String path = STATE_DIRECTORY + "/snapshot-" + index;
         ByteBuffer content = createContent(index, hash);
+        List<FileExtent> extents = new ArrayList<>(List.of(new FileExtent(path, SNAPSHOT_BYTES)));
+        IntStream.rangeClosed(1, sealedFileCount)
+                .forEach(number -> extents.add(new FileExtent(STATE_DIRECTORY + "/sealed-" + number, SNAPSHOT_BYTES)));
+        extents.add(new FileExtent(EMPTY_FILE, 0));
         submitTask(
                 () -> {
                     try (DiskFile file = disk.openFile(path);
@@ -92,9 +101,12 @@ final class HashStateMachine implements StateMachine {
                         file.sync();
                         emptyFile.sync();
                     }
+                    for (int number = 1; number < extents.size() - 1; number++) {
+                        writeSealedFile(extents.get(number).path(), number);
+                    }
                     disk.syncDirectory(STATE_DIRECTORY);
                 },
-                () -> onDurable.accept(List.of(new FileExtent(path, SNAPSHOT_BYTES), new FileExtent(EMPTY_FILE, 0))));
+                () -> onDurable.accept(extents));
     }
 
     @Override
@@ -162,8 +174,24 @@ final class HashStateMachine implements StateMachine {
         if (!verifiedContent.flip().equals(createContent(index, stateHash))) {
             return new SnapshotCheck.Damaged(paths.getFirst() + " is corrupt");
         }
+        for (int number = 1; number < paths.size() - 1; number++) {
+            ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_BYTES);
+            try (DiskFile file = disk.openFile(paths.get(number))) {
+                file.read(content, 0);
+            }
+            assertThat(content.flip()).as(paths.get(number)).isEqualTo(createContent(number, 0));
+        }
         history.checkState(index, stateHash);
         return SnapshotCheck.INTACT;
+    }
+
+    private void writeSealedFile(String path, int number) {
+        if (!disk.hasFile(path)) {
+            try (DiskFile file = disk.openFile(path)) {
+                file.write(createContent(number, 0), 0);
+                file.sync();
+            }
+        }
     }
 
     private void deleteOtherFiles(List<FileExtent> snapshot) {

@@ -127,6 +127,28 @@ class LearnerLogTest {
     }
 
     @Test
+    void completesDownloadThatOutlastsSeveralSnapshotsOfItsSource() {
+        startCluster(3);
+        learner.node.kill();
+        learner.node.getDisk().wipe();
+        IntStream.range(0, cluster.size).forEach(member -> cluster.getStateMachine(member).sealedFileCount = 200);
+        cluster.runFor(1000 * MS);
+        cluster.simulator
+                .getNetwork()
+                .setIngressConditions(learner.node, LinkConditions.IDEAL.withBitsPerSecond(40_000_000));
+        long firstSnapshotIndex = cluster.getLog(0).getSnapshotIndex();
+
+        learner.node.start();
+        cluster.waitUntil("the next snapshot", () -> cluster.getLog(0).getSnapshotIndex() > firstSnapshotIndex);
+        long secondSnapshotIndex = cluster.getLog(0).getSnapshotIndex();
+        cluster.waitUntil("a further snapshot", () -> cluster.getLog(0).getSnapshotIndex() > secondSnapshotIndex);
+
+        assertThat(learner.log.getAppliedIndex()).isZero();
+        learner.waitUntilCurrent();
+        assertThat(learner.node.getDisk().listAllFiles()).noneMatch(path -> path.startsWith("incoming/"));
+    }
+
+    @Test
     void stopsIfForcedRecoveryHasLostItsEntries() {
         startCluster(3);
         int survivor = cluster.findFollower(1);

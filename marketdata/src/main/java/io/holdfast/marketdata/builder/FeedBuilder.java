@@ -6,13 +6,11 @@ import io.holdfast.marketdata.wire.SoupPackets;
 import io.holdfast.platform.ring.MessageQueue;
 import io.holdfast.platform.ring.MessageRing;
 import io.holdfast.protocol.MarketStatus;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedBuilder {
     /** Bounds the events and removals of one step. */
     private static final int MAX_STEP_COUNT = 1024;
-
-    private static final long[] NO_ORDER_IDS = {};
 
     /** Receives the builder's output. */
     public interface Listener {
@@ -53,10 +49,8 @@ public final class FeedBuilder {
     private final Map<Integer, ListedInstrument> instruments = new LinkedHashMap<>();
 
     /** The orders of consecutive bulk cancels. They are removed together in OrderID order, which does not group them by owner. */
-    private LongArrayList cancelledOrderIds = new LongArrayList();
+    private final CancelledOrderIds cancelledOrderIds = new CancelledOrderIds();
 
-    private long[] sortedOrderIds = NO_ORDER_IDS;
-    private int removedCount;
     private VisibleOrders orders = new VisibleOrders();
     private State state = State.WITHOUT_SESSION;
     private String session = "";
@@ -89,10 +83,6 @@ public final class FeedBuilder {
         }
         int stepCount = 0;
         for (; stepCount < MAX_STEP_COUNT && !events.isEmpty(); stepCount++) {
-            if (sortedOrderIds.length != 0) {
-                removeNextCancelledOrder();
-                continue;
-            }
             event.decodeEvent(events.getBuffer(), events.getFirstOffset());
             if (cancelledOrderIds.isEmpty()
                     || event.type == BookEvent.ORDERS_CANCELLED
@@ -100,9 +90,11 @@ public final class FeedBuilder {
                 events.removeFirst();
                 applyEvent();
             } else {
-                sortedOrderIds = cancelledOrderIds.toLongArray();
-                Arrays.sort(sortedOrderIds);
-                cancelledOrderIds = new LongArrayList();
+                int sortedCount = cancelledOrderIds.sortNextRun();
+                if (sortedCount == 0) {
+                    removeOrder(cancelledOrderIds.removeLowest());
+                }
+                stepCount += sortedCount;
             }
         }
         return stepCount;
@@ -166,14 +158,6 @@ public final class FeedBuilder {
         if (slot != VisibleOrders.NO_SLOT) {
             encoder.encodeRemoved(orders.records, slot);
             orders.removeOrder(slot);
-        }
-    }
-
-    private void removeNextCancelledOrder() {
-        removeOrder(sortedOrderIds[removedCount++]);
-        if (removedCount == sortedOrderIds.length) {
-            sortedOrderIds = NO_ORDER_IDS;
-            removedCount = 0;
         }
     }
 

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
 
 /** The orders that the feed shows: by OrderID, by session and scope, and in one circular list in the order of their arrival. */
 final class VisibleOrders {
@@ -79,7 +78,11 @@ final class VisibleOrders {
 
     /** Takes the arguments of {@link BookListener#onOrdersCancelled}. */
     void collectSessionOrders(
-            int sessionId, int instrumentId, boolean isBuy, boolean includesGoodTillCancel, LongArrayList orderIds) {
+            int sessionId,
+            int instrumentId,
+            boolean isBuy,
+            boolean includesGoodTillCancel,
+            CancelledOrderIds orderIds) {
         Int2IntHashMap heads = getScopeHeads(sessionId);
         if (instrumentId != BookListener.ALL_INSTRUMENTS) {
             collectScope(heads.get(Scopes.toScope(instrumentId, isBuy, false)), orderIds);
@@ -98,17 +101,17 @@ final class VisibleOrders {
         });
     }
 
-    void collectDayOrders(LongArrayList orderIds) {
+    void collectDayOrders(CancelledOrderIds orderIds) {
         for (int slot = 1; slot <= highestSlot; slot++) {
             if (records.getInt(slot, QUANTITY) != 0 && !Scopes.isGoodTillCancel(records.getInt(slot, SCOPE))) {
-                orderIds.addLong(records.getLong(slot, ORDER_ID));
+                orderIds.addOrderId(records.getLong(slot, ORDER_ID));
             }
         }
     }
 
-    private void collectScope(int head, LongArrayList orderIds) {
+    private void collectScope(int head, CancelledOrderIds orderIds) {
         for (int slot = head; slot != NO_SLOT; slot = records.getInt(slot, NEXT_IN_SCOPE)) {
-            orderIds.addLong(records.getLong(slot, ORDER_ID));
+            orderIds.addOrderId(records.getLong(slot, ORDER_ID));
         }
     }
 

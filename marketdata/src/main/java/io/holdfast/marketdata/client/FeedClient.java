@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedClient implements Agent {
     /** A learner sends something four times a second. */
-    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    public static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A learner may hold a login for a second. */
     private static final long LOGIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
@@ -99,11 +99,12 @@ public final class FeedClient implements Agent {
         return 0;
     }
 
-    private void onAttemptFailed(Failure failure) {
+    private void onAttemptFailed(Failure failure, boolean wasFollowing) {
         listener.onFailure(feeds.get(feedIndex), failure);
         feedIndex = (feedIndex + 1) % feeds.size();
         wasPositionRejected |= failure == Failure.POSITION_UNAVAILABLE;
-        if (++failureCount == feeds.size()) {
+        // The learner that it was following may be the only one with its position, so that one gets a new attempt too.
+        if (!wasFollowing && ++failureCount == feeds.size()) {
             failureCount = 0;
             nextAttemptNs = environment.getClock().getNanoTime() + RETRY_DELAY_NS;
             if (wasPositionRejected) {
@@ -128,6 +129,7 @@ public final class FeedClient implements Agent {
         private long deadlineNs;
         private long nextHeartbeatNs = Long.MAX_VALUE;
         private @Nullable FeedPosition snapshotPosition;
+        private boolean isFollowing;
         private boolean isClosed;
 
         Attempt(FeedEntry feed, long nowNs) {
@@ -216,6 +218,7 @@ public final class FeedClient implements Agent {
             wasPositionRejected = false;
             nextHeartbeatNs = environment.getClock().getNanoTime() + HEARTBEAT_INTERVAL_NS;
             if (!isSnapshot) {
+                isFollowing = true;
                 listener.onFollowing(feed);
             }
         }
@@ -235,7 +238,7 @@ public final class FeedClient implements Agent {
 
         private void failAttempt(Failure failure) {
             closeConnection();
-            onAttemptFailed(failure);
+            onAttemptFailed(failure, isFollowing);
         }
 
         private void closeConnection() {

@@ -174,7 +174,8 @@ public final class LearnerNode implements Agent {
         EngineMetrics.addStateMetrics(metrics, samplers, engine);
     }
 
-    private String findNote() {
+    /** Returns what keeps the state from being current, or an empty text. */
+    public String findNote() {
         String staleness = log.getAppliedIndex() < log.getConfirmableIndex()
                 ? "catching up to entry " + log.getConfirmableIndex()
                 : "no reachable matcher has a leader";
