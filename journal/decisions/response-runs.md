@@ -19,6 +19,8 @@ the matchers about as much as an order. Any backlog then made more of itself.
 
 At 150,000 requests/s on 4,000 sessions, the 40 ms between two journal writes give runs of under 4 by calculation, and 200 ms give 10.
 So without a leader, a due request takes along those that are due within 200 ms. The first response of an outage is no earlier than before.
+At first that applied at any rate. In a quiet venue it only delayed the responses, so that brokers cancelled more orders that were about to be refused. It now
+applies from 1,000 responses/s at a gateway.
 
 Under overload a session alternates about three refusals with one cancel, and a run must commit before the session's next request.
 Refusing at the head of the queue would give runs of three. The gateway therefore refuses a whole stretch of the queue, and then transmits the cancels in it.

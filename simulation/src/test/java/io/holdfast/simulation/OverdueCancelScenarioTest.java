@@ -175,14 +175,14 @@ class OverdueCancelScenarioTest {
 
     @Test
     void appliesACancelAmongTheCopiesBeforeTheFirstStatusFirst() {
-        startOutageWithGrowingBacklog(REPAIR_INDEX + 10);
+        startOutageWithGrowingBacklog(REPAIR_INDEX + 10, /* cancelsPerStep= */ 40);
 
         assertNoSellTrades();
     }
 
     @Test
     void appliesACancelBehindAGrowingBacklogFirst() {
-        startOutageWithGrowingBacklog(REPAIR_INDEX + 600);
+        startOutageWithGrowingBacklog(REPAIR_INDEX + 600, /* cancelsPerStep= */ 80);
 
         KnownIssue.expectFailure("the fills", this::assertNoSellTrades);
     }
@@ -205,10 +205,10 @@ class OverdueCancelScenarioTest {
         assertThat(venue.getSeller().listMessages("35=j").size()).isLessThan(MAX_REFUSED_SELL_COUNT);
     }
 
-    private void startOutageWithGrowingBacklog(int cancelIndex) {
+    private void startOutageWithGrowingBacklog(int cancelIndex, int cancelsPerStep) {
         startOutageWithSlowBacklog();
         stepAction = index -> {
-            sendFutileCancels(40);
+            sendFutileCancels(cancelsPerStep);
             if (index == cancelIndex) {
                 venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
             }

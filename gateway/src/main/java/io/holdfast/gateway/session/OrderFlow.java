@@ -22,6 +22,7 @@ import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -48,6 +49,7 @@ final class OrderFlow {
     private final RequestQueue queue;
     private final WaitingMassQueries massQueries;
     private final long logonSeqNum;
+    private final LongSupplier runIntervalNs;
     private final Consumer<DirectBuffer> trackRefusal;
     private final UnsafeBuffer refusedRequest = new UnsafeBuffer();
 
@@ -73,7 +75,9 @@ final class OrderFlow {
             ByteBudget totalQueued,
             GatewayMetrics metrics,
             AcceptedLogon logon,
+            LongSupplier runIntervalNs,
             Consumer<DirectBuffer> trackRefusal) {
+        this.runIntervalNs = runIntervalNs;
         this.trackRefusal = trackRefusal;
         this.clock = clock;
         this.client = client;
@@ -276,7 +280,7 @@ final class OrderFlow {
 
     /** Tells whether the oldest request may get its response together with an earlier one that was due. */
     boolean canHeadJoinRun() {
-        return isHeadPastDeadline(getRunIntervalNs()) && hasHeadWaitedForLeader();
+        return isHeadPastDeadline(runIntervalNs.getAsLong()) && hasHeadWaitedForLeader();
     }
 
     private boolean isHeadPastDeadline() {
@@ -286,13 +290,7 @@ final class OrderFlow {
     private boolean isHeadPastDeadline(long leadTimeNs) {
         return !queue.isEmpty()
                 && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs()
-                        >= Math.max(computeMaxWaitNs(client.getLeaderlessNs()), getRunIntervalNs());
-    }
-
-    private long getRunIntervalNs() {
-        return client.getLeaderLink() == null && client.acceptsResponseBlocks()
-                ? Deadlines.RESPONSE_RUN_INTERVAL_NS
-                : 0;
+                        >= Math.max(computeMaxWaitNs(client.getLeaderlessNs()), runIntervalNs.getAsLong());
     }
 
     private boolean hasHeadWaitedForLeader() {

@@ -44,6 +44,7 @@ public final class SessionFactory {
     private final long slowReaderTimeoutNs;
     private final RecordWriter recordWriter;
     private final LateResponder lateResponder;
+    private final ResponseRun run;
     private final RequestShedder shedder;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
@@ -80,7 +81,7 @@ public final class SessionFactory {
         orderTracker = new OrderTracker(
                 () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::shiftReportTime);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
-        ResponseRun run = new ResponseRun(client);
+        run = new ResponseRun(clock, client);
         lateResponder = new LateResponder(clock, client, records, run, copySender, orderTracker, metrics);
         shedder = new RequestShedder(clock, client, records, run);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
@@ -109,7 +110,7 @@ public final class SessionFactory {
     }
 
     OrderFlow createOrderFlow(AcceptedLogon logon, Consumer<DirectBuffer> trackRefusal) {
-        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon, trackRefusal);
+        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon, run::getIntervalNs, trackRefusal);
     }
 
     RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {
