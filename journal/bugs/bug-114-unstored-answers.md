@@ -15,3 +15,6 @@ to a gateway of release 0.3.0 whose subscription is live.
 message that a flooding firm received. `StorageBudgetTest` does so on real processes. `StorageSchedule` adds shortages to the seeds.
 
 **Cost.** A firm that keeps sending loses its open orders. Several firms that keep sending take the usage to 95%, which restricts all firms.
+
+**A late suspension.** The record of a gateway that was cut off cancelled later orders of the firm's other sessions. It now covers only its own session
+(`cancelsNoLaterOrderForTheSuspensionOfAPartitionedGateway`).

@@ -33,3 +33,10 @@ The commit "Ignore a suspension after its session's next Logon" changes two of `
 | `refusesNoRepeatOfAnExecutedRequestAfterAFlood` | Three pending notices | The replace's notice is an expected failure | Nothing: it is a regression, listed as a known issue |
 
 It also lowers the memory budget of `FirmFloodScenarioTest` from 12 to 8 MiB. Without the fixed overhead, the flood no longer reached 12.
+
+## Let a gateway suspend only its own sessions
+
+| test | before | after |
+| --- | --- | --- |
+| `suspendsAFirmWhoseResponsesInAnOutageWouldFillTheDisk` | The firm's idle session at another gateway is logged out and loses its orders after the outage. | That session is at the flooded gateway. One elsewhere keeps its orders, which "Only if a firm's refused requests would otherwise fill the disk" allows. `cancelsTheOrdersOfASuspendedFirmsSessionThatIsNotLoggedOn` checks the leader's firm-wide cancel. |
+| `RecordingChecker`, `InjectedVenueEvents` | One suspension excused every firm for the rest of the run. | Stricter: only that firm, from a matcher's log line until 6 s after its end. |

@@ -328,9 +328,9 @@
            description="The epoch time from which the session's token bucket has refilled from 0, by its gateway's clock"/>
   </sbe:message>
 
-  <!-- Cancels the open orders of a firm that a gateway logs out, because its refusals would exceed a storage budget. -->
-  <sbe:message name="SuspendFirm" id="320" sinceVersion="5">
-    <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
+  <!-- Cancels the open orders of a session that a gateway logs out, because its firm's refusals would exceed a storage budget. -->
+  <sbe:message name="SuspendSession" id="320" sinceVersion="5">
+    <field name="sessionId" id="1" type="int32"/>
     <field name="sessionEpoch" id="2" type="int32" description="The record is ignored after a later Logon of the session"/>
   </sbe:message>
 
@@ -508,6 +508,11 @@
   <!-- Ends the queued mass status and SecurityList requests of a session that a storage budget restricts. -->
   <sbe:message name="RefuseStatusJobs" id="39" sinceVersion="4">
     <field name="sessionId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Cancels the open orders of a firm that the leader has suspended, also those of sessions that are not logged on. -->
+  <sbe:message name="SuspendFirm" id="321" sinceVersion="5">
+    <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
   </sbe:message>
 
   <!-- A row of a change set that sets a firm's limits. A limit of 0 means none. -->
@@ -776,6 +781,9 @@
            description="The next Logon would undo the reset of the provisional one, whose reply must therefore wait"/>
     <field name="resetLogonSeqNum" id="72" type="int64" sinceVersion="5"
            description="The MsgSeqNum of the Logon that began the numbering if that was a scheduled reset without 141=Y, or 0"/>
+    <field name="repeatedBeginSeqNum" id="73" type="int64" sinceVersion="5"
+           description="After a refused Logon, the stored messages from this MsgSeqNum on have been numbered again"/>
+    <field name="repeatedEndSeqNum" id="74" type="int64" sinceVersion="5" description="Where their new numbers begin, or 0"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>

@@ -26,7 +26,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
-import io.holdfast.protocol.sbe.SuspendFirmDecoder;
+import io.holdfast.protocol.sbe.SuspendSessionDecoder;
 import org.agrona.DirectBuffer;
 
 /** Deduplicates and applies the requests of one RequestBatch in resumable steps. */
@@ -148,8 +148,8 @@ final class BatchApplier {
                 }
                 state.numbering.applyRecord(clientId, record);
             }
-            case SuspendFirmDecoder.TEMPLATE_ID ->
-                suspendFirm(new SuspendFirmDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SuspendSessionDecoder.TEMPLATE_ID ->
+                suspendSession(new SuspendSessionDecoder().wrapAndApplyHeader(buffer, offset, header));
             case JournalMarkDecoder.TEMPLATE_ID ->
                 applyMark(
                         clientId,
@@ -260,12 +260,10 @@ final class BatchApplier {
     }
 
     /** A gateway that was cut off can deliver the record after the session has moved and traded on. */
-    private void suspendFirm(SuspendFirmDecoder suspension) {
+    private void suspendSession(SuspendSessionDecoder suspension) {
         int sessionId = suspension.sessionId();
         if (isDefined(sessionId) && state.sessions.getEpoch(sessionId) == suspension.sessionEpoch()) {
-            int firmId = state.directory.getFirmId(sessionId);
-            state.matching.cancelFirmOrders(firmId, Reason.FIRM_SUSPENDED);
-            listener.onFirmSuspended(firmId);
+            state.matching.cancelSessionOrders(sessionId, Reason.FIRM_SUSPENDED);
         }
     }
 

@@ -20,6 +20,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
@@ -30,6 +31,7 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
+import io.holdfast.protocol.sbe.SuspendFirmDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.function.IntConsumer;
@@ -98,6 +100,10 @@ final class CommandApplier {
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
             case RefuseStatusJobsDecoder.TEMPLATE_ID ->
                 state.matching.refuseStatusJobs(new RefuseStatusJobsDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .sessionId());
+            case SuspendFirmDecoder.TEMPLATE_ID ->
+                suspendFirm(new SuspendFirmDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .sessionId());
             case RecordDataLossDecoder.TEMPLATE_ID -> {
@@ -292,6 +298,12 @@ final class CommandApplier {
             listener.onDayStartChanged();
         }
         return CommandOutcome.OK;
+    }
+
+    private void suspendFirm(int sessionId) {
+        if (sessionId >= 0 && sessionId < state.directory.getSessionCount()) {
+            state.matching.cancelFirmOrders(state.directory.getFirmId(sessionId), Reason.FIRM_SUSPENDED);
+        }
     }
 
     private CommandOutcome cancelFirmOrders(CancelFirmOrdersDecoder command) {

@@ -22,8 +22,6 @@ public interface EngineListener extends SessionListener {
     /** A gateway's record holds a BusinessReject or a PendingNotice of {@code length} bytes for the report store. */
     default void onGatewayResponse(int sessionId, int length) {}
 
-    default void onFirmSuspended(int firmId) {}
-
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}
 

@@ -44,6 +44,7 @@ import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.SuspendFirmDecoder;
+import io.holdfast.protocol.sbe.SuspendSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.Objects;
@@ -78,7 +79,7 @@ public final class MessageValidator {
                 JournalMarkDecoder.class,
                 OrderRateStateDecoder.class,
                 InboundTimeDecoder.class,
-                SuspendFirmDecoder.class,
+                SuspendSessionDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
                 CommitDelayDecoder.class,
@@ -91,6 +92,7 @@ public final class MessageValidator {
                 TickDecoder.class,
                 ClockStepDecoder.class,
                 RefuseStatusJobsDecoder.class,
+                SuspendFirmDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
                 AdvanceArchiveDecoder.class,

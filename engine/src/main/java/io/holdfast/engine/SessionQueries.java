@@ -191,13 +191,16 @@ public final class SessionQueries {
         return getState().sessions.getSummary(sessionId, getState().venue.getSequenceLease());
     }
 
+    public boolean hasPendingSweep(int sessionId) {
+        return getSessionEpoch(sessionId) > 0 && getState().matching.hasPendingSweep(sessionId);
+    }
+
     /** Writes the SessionState for {@code clientId}. An unknown session has epoch 0. */
     public int encodeSessionState(int sessionId, int clientId, MutableDirectBuffer buffer, int offset) {
         int length = getState().sessions.encodeState(sessionId, clientId, buffer, offset);
         new SessionStateEncoder()
                 .wrap(buffer, offset + Messages.HEADER_LENGTH)
-                .sweepPending(Messages.toFlag(
-                        getSessionEpoch(sessionId) > 0 && getState().matching.hasPendingSweep(sessionId)));
+                .sweepPending(Messages.toFlag(hasPendingSweep(sessionId)));
         return length + getState().heldRequests.encodeAppliedSeqNums(sessionId, buffer, offset + length);
     }
 

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -50,6 +49,19 @@ class FirmSuspensionScenarioTest {
         assertResendRepeats(heavy, messages);
         assertOtherFirmTrades();
         venue.cluster.compareReplicas();
+    }
+
+    @Test
+    void cancelsTheOrdersOfASuspendedFirmsSessionThatIsNotLoggedOn() {
+        startVenue(/* limitsMemory= */ false, ClusterVersion.LATEST);
+        ScriptedBroker sibling = logOnWithOrders(2, 1);
+        venue.logOut(sibling);
+
+        floodUntilLogout(logOnWithOrders(0, 0), index -> formatRequest("status", index));
+
+        assertThat(venue.getLeaderGauge("resting_orders")).isZero();
+        sibling.tryLogOn(/* isAtBackup= */ false, 1, "141=Y");
+        assertOrdersCancelled(venue.receiveMessages(sibling, LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
     }
 
     @Test
@@ -97,7 +109,7 @@ class FirmSuspensionScenarioTest {
     void suspendsAFirmWhoseResponsesInAnOutageWouldFillTheDisk(String kind, boolean restartsGateway) {
         startVenue(/* limitsMemory= */ false, ClusterVersion.LATEST);
         ScriptedBroker heavy = logOnWithOrders(0, 0);
-        ScriptedBroker sibling = logOnWithOrders(2, 1);
+        ScriptedBroker sibling = logOnWithOrders(2, 0);
         ScriptedBroker other = venue.logOn(3, 0);
         venue.simulator.runFor(2 * SECOND_NS);
         venue.cluster.matchers.subList(1, 3).forEach(matcher -> matcher.node.pause());
@@ -108,13 +120,17 @@ class FirmSuspensionScenarioTest {
         assertThat(messages).hasSizeGreaterThan(5000).last().asString().contains("storage limit");
         assertThat(venue.exchangeMessage(other, formatOrder("X"))).contains("|380=4|");
         venue.logOut(other);
+        assertThat(venue.receiveMessages(sibling, 1).getFirst()).contains("|35=5|", "storage limit");
+        sibling.sendMessage("5", "58=done");
+        venue.simulator.runFor(SECOND_NS);
         if (restartsGateway) {
             venue.cluster.gateways.getFirst().node.kill();
         }
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
+        venue.cluster.waitUntil("every order is cancelled", () -> venue.getLeaderGauge("resting_orders") == 0);
+        sibling.logOn(/* isReset= */ true);
         assertOrdersCancelled(venue.receiveMessages(sibling, LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
-        assertThat(venue.getLeaderGauge("resting_orders")).isZero();
         assertResendRepeats(heavy, messages);
         assertOtherFirmTrades();
     }
@@ -172,12 +188,9 @@ class FirmSuspensionScenarioTest {
         venue.cluster.waitUntilLive();
         venue.simulator.runFor(5 * SECOND_NS);
 
-        if (laterSessionIndex != 0) {
-            KnownIssue.expectFailure(
-                    "|11=LATER|", () -> assertThat(moved.listMessages("150=4")).isEmpty());
-            return;
-        }
-        assertThat(venue.getLeaderGauge("resting_orders")).isEqualTo(LIVE_ORDER_COUNT + 1);
+        assertThat(moved.listMessages("150=4")).isEmpty();
+        // The next Logon of a logged-out session voids the cancel of its own orders.
+        assertThat(venue.getLeaderGauge("resting_orders")).isEqualTo(laterSessionIndex == 0 ? LIVE_ORDER_COUNT + 1 : 1);
         assertThat(moved.listMessages("35=5")).isEmpty();
     }
 

@@ -16,14 +16,21 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayCancelOrders(String firm, Interval interval) {
         Interval killSwitch = simulation.declaredFaults.killSwitchesByFirm.get(firm);
-        return (killSwitch != null && killSwitch.overlaps(interval)) || maySuspendFirms(interval);
+        return (killSwitch != null && killSwitch.overlaps(interval)) || maySuspendFirm(firm, interval);
     }
 
     /** A suspension cancels orders, and ends connections with requests unread. It excuses no missing answer in a resend. */
-    boolean maySuspendFirms(Interval interval) {
-        long endNs = interval.endNs() - simulation.getBrokerOriginNs();
-        return simulation.report.findFirstCountNs(StorageSchedule.SUSPENSION_COUNT_NAME).stream()
-                .anyMatch(startNs -> interval.endNs() == Long.MAX_VALUE || startNs <= endNs);
+    boolean maySuspendFirm(String firm, Interval interval) {
+        return simulation
+                .report
+                .suspensions
+                .listIntervals(
+                        firm,
+                        simulation.cluster.matchers,
+                        simulation.getBrokerOriginNs(),
+                        simulation.simulator.getNowNs())
+                .stream()
+                .anyMatch(interval::overlaps);
     }
 
     @Override
@@ -48,7 +55,7 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayDelayResponses(SessionProfile session, Interval interval) {
         return simulation.mayReadSlowly(session)
-                || maySuspendFirms(interval)
+                || maySuspendFirm(session.firm(), interval)
                 || leasesBySession.get(session.name()).mayBeExhausted(interval);
     }
 }

@@ -38,7 +38,7 @@ final class LogCapture extends UnsynchronizedAppenderBase<ILoggingEvent> {
             return;
         }
         String source = event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1);
-        report.addCount("log " + source + ": " + event.getMessage(), 1);
+        report.onLogStatement(source, event.getMessage(), event.getArgumentArray());
         report.printTrace(() -> report.getNodeName() + " " + source + ": " + event.getFormattedMessage());
         if (event.getLevel().equals(Level.ERROR)) {
             report.addFailure("error in the log: " + source + ": " + event.getFormattedMessage());

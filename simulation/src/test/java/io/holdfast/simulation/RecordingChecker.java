@@ -128,7 +128,7 @@ final class RecordingChecker {
                 InjectedGatewayFaults gateway = getGatewayFaults(profile.name(), connect.getCode());
                 if (!gateway.mayEndConnection(connection, end, injectedFaults)
                         && !simulation.mayReadSlowly(profile)
-                        && !events.maySuspendFirms(connection)
+                        && !events.maySuspendFirm(profile.firm(), end)
                         && !(events.leasesBySession().get(profile.name()).mayBeOversubscribed(index)
                                 && gateway.mayLackLeader(connection))
                         && !(resetsAtEndOfDay(profile) && events.mayCloseDay(connection))) {

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 final class RunReport {
     private static final int MAX_FAILURE_COUNT = 8;
 
+    final SuspensionHistory suspensions = new SuspensionHistory();
+
     private final List<String> failures = new ArrayList<>();
     private final Set<String> knownLimits = new TreeSet<>();
     private final SortedMap<String, Long> counts = new TreeMap<>();
@@ -67,6 +69,11 @@ final class RunReport {
     void addCount(String name, long amount) {
         counts.merge(name, amount, Long::sum);
         firstCountTimesNs.putIfAbsent(name, simulator.getNowNs());
+    }
+
+    void onLogStatement(String source, String template, Object[] arguments) {
+        addCount("log " + source + ": " + template, 1);
+        suspensions.onLogStatement(nodeName, template, arguments, simulator.getNowNs());
     }
 
     /** Returns the simulator's time of the first {@link #addCount} for {@code name}. */

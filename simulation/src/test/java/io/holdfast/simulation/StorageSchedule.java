@@ -10,8 +10,6 @@ import java.util.random.RandomGenerator;
 /** Shrinks the matchers' disk budgets for a part of some seeds' load, beside their faults, so that firms are restricted and suspended. */
 final class StorageSchedule {
     static final long FIRST_SEED = 5_000_000_000L;
-    static final String SUSPENSION_COUNT_NAME =
-            "log BudgetMonitor: firm {} is suspended: its refused requests would exceed a storage budget";
 
     /** So little makes the budget 0, but still holds the copies of held cancels. */
     private static final long MIN_USABLE_BYTES = 1_000_000;

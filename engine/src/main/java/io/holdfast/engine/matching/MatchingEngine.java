@@ -354,12 +354,15 @@ public final class MatchingEngine {
 
     /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */
     public void cancelFirmOrders(int firmId, Reason reason) {
-        state.policies.forEachSession(firmId, sessionId -> {
-            if (hasRestingOrders(sessionId)) {
-                state.barriers.addOperatorBarrier(sessionId, reason);
-                sweeps.scheduleSweep(sessionId);
-            }
-        });
+        state.policies.forEachSession(firmId, sessionId -> cancelSessionOrders(sessionId, reason));
+    }
+
+    /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */
+    public void cancelSessionOrders(int sessionId, Reason reason) {
+        if (hasRestingOrders(sessionId)) {
+            state.barriers.addOperatorBarrier(sessionId, reason);
+            sweeps.scheduleSweep(sessionId);
+        }
     }
 
     /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */

@@ -10,7 +10,7 @@ import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
 import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
-import io.holdfast.protocol.sbe.SuspendFirmEncoder;
+import io.holdfast.protocol.sbe.SuspendSessionEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -83,7 +83,7 @@ public final class RecordWriter {
 
     /** Requires cluster version 5. */
     void appendSuspension(int sessionId, int sessionEpoch) {
-        SuspendFirmEncoder request = new SuspendFirmEncoder()
+        SuspendSessionEncoder request = new SuspendSessionEncoder()
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)
                 .sessionId(sessionId)
                 .sessionEpoch(sessionEpoch);

@@ -26,7 +26,7 @@ final class SuspensionLogout {
         /** Tells whether the session has an order without a final report, which a leader can deliver now. */
         boolean awaitsFinalReports();
 
-        /** Has the matchers suspend the firm and cancel its open orders. */
+        /** Has the matchers cancel the session's open orders. */
         void appendSuspension();
 
         void logOutForSuspension();

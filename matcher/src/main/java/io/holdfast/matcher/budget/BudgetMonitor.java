@@ -16,6 +16,7 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.GatewaySet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -60,7 +61,6 @@ public final class BudgetMonitor {
 
     private StorageSize usage = new StorageSize(0, 0);
     private long nextSampleNs = Long.MIN_VALUE;
-    private long lastPollNs;
 
     /** At this size a table may run out of handles, and the engine would then refuse cancels too. */
     private long maxStateBytes = Long.MAX_VALUE;
@@ -107,15 +107,7 @@ public final class BudgetMonitor {
         suspensions.onGatewayResponse(sessionId, length);
     }
 
-    /** A replay suspends nobody, because that suspension may have ended long ago. */
-    public void onFirmSuspended(int firmId) {
-        if (replica.isServing()) {
-            suspensions.suspendFirm(firmId, lastPollNs);
-        }
-    }
-
     public void pollTimer(long nowNs) {
-        lastPollNs = nowNs;
         long advanceNs = suspensions.isUpdateUrgent() ? SAMPLE_INTERVAL_NS - URGENT_SAMPLE_INTERVAL_NS : 0;
         if (nowNs + advanceNs < nextSampleNs) {
             return;
@@ -197,14 +189,21 @@ public final class BudgetMonitor {
         } else if (!restrictedSessions.isEmpty() && restricted.isEmpty()) {
             LOG.info("the storage budget restricts no firm any more");
         }
-        suspended.stream()
-                .filter(sessionId -> !suspendedSessions.get(sessionId))
-                .mapToObj(engine.getSessions()::getFirmName)
-                .distinct()
+        listAddedFirms(suspendedSessions, suspended)
                 .forEach(firm ->
                         LOG.warn("firm {} is suspended: its refused requests would exceed a storage budget", firm));
+        listAddedFirms(suspended, suspendedSessions).forEach(firm -> LOG.info("firm {} is no longer suspended", firm));
         restrictedSessions = restricted;
         suspendedSessions = suspended;
+    }
+
+    /** Returns the firms of the sessions that are in {@code sessions} but not in {@code baseSessions}. */
+    private List<String> listAddedFirms(BitSet baseSessions, BitSet sessions) {
+        return sessions.stream()
+                .filter(sessionId -> !baseSessions.get(sessionId))
+                .mapToObj(engine.getSessions()::getFirmName)
+                .distinct()
+                .toList();
     }
 
     private BitSet selectSessions(IntPredicate isFirmSelected) {

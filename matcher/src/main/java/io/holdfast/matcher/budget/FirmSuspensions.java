@@ -73,10 +73,6 @@ final class FirmSuspensions {
         }
     }
 
-    void suspendFirm(int firmId, long nowNs) {
-        startTimesNsByFirm.putIfAbsent(firmId, Long.valueOf(nowNs));
-    }
-
     boolean isSuspended(int firmId) {
         return startTimesNsByFirm.containsKey(firmId);
     }
@@ -105,7 +101,7 @@ final class FirmSuspensions {
         accountsByFirm.forEachInt((firmId, account) -> {
             if (account.wouldFillBudget(demand, budget, firmCount)
                     || (hasUnrestrictedFirm && account.wouldRestrictAllFirms(demand, budget, venueBytes))) {
-                suspendFirm(firmId, nowNs);
+                startTimesNsByFirm.putIfAbsent(firmId, Long.valueOf(nowNs));
             }
         });
     }

@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsEncoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaEncoder;
+import io.holdfast.protocol.sbe.SuspendFirmEncoder;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -81,26 +82,33 @@ final class QuotaPublisher {
         });
     }
 
-    /** Before cluster version 5 no gateway can send SuspendFirm, so the leader cancels the orders as an operator would. */
+    /** Only the leader cancels a whole firm's orders, because a gateway's record can be committed long after the suspension. */
     void cancelSuspendedOrders(BitSet suspendedSessions) {
-        if (engine.getActiveVersion() >= ClusterVersion.V5
-                || !proposer.isSettled(cancelEntryNumber)
-                || engine.getVenue().hasPendingSweeps()) {
+        if (!proposer.isSettled(cancelEntryNumber)) {
             return;
         }
         SessionQueries sessions = engine.getSessions();
         suspendedSessions.stream()
-                .filter(id -> sessions.getRestingOrderCount(id) > 0)
+                .filter(id -> sessions.getRestingOrderCount(id) > 0 && !sessions.hasPendingSweep(id))
                 .findFirst()
                 .ifPresent(sessionId -> {
-                    int length = new CancelFirmOrdersEncoder()
-                            .wrapAndApplyHeader(buffer, 0, header)
-                            .firm(sessions.getFirmName(sessionId))
-                            .limit();
-                    if (proposer.appendCommand(buffer, 0, length)) {
+                    if (proposer.appendCommand(buffer, 0, encodeFirmCancel(sessionId))) {
                         cancelEntryNumber = proposer.getGatheredEntryNumber();
                     }
                 });
+    }
+
+    /** Cluster version 4 has only the operator's command. */
+    private int encodeFirmCancel(int sessionId) {
+        return engine.getActiveVersion() >= ClusterVersion.V5
+                ? new SuspendFirmEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .sessionId(sessionId)
+                        .limit()
+                : new CancelFirmOrdersEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .firm(engine.getSessions().getFirmName(sessionId))
+                        .limit();
     }
 
     void broadcastRestrictions(
