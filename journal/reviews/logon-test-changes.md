@@ -20,3 +20,15 @@ A model made these changes. The allowing sentences of the interface:
 | `SequenceResetScenarioTest.waivesNothingBehindAGapWhoseResendRequestCrosses…` | The request crosses the Logout | It crosses the end of the stream; same assertion | C |
 | `SequenceRepairScenarioTest`: six cases of the series, four of which required a Logon at or above the old number to be accepted | Passed | Deleted. `acceptsABrokerWhoseLogonsAfterAScheduledResetWereNeverRead` stays as the known issue's expected failure. | C |
 | `EndOfDayTest.resetsScheduledSessionAtNextLogon`, `SequenceNumberingTest.refusesStaleLogonAndAnswersBothGateways` | Relied on the rules before version 4 for a Logon in one step | The broker resets; a too low Logon is invalid, without a Logout | A, C |
+
+## Simulate scheduled resets, refused Logons and two kinds of stock engine
+
+| check | before | after | by |
+| --- | --- | --- | --- |
+| `SequenceChecker`, repeats | Only after a move, a lost disk or a reset | Also after a refusal's Logout or an invalid Logon | B |
+| `SequenceChecker`, gaps | Every number is filled | Except one for which the engine counted a refusal's Logout. At a scheduled reset, what waits behind a gap counts as never received. | A, B |
+| `MessageRecorder` | A reject with 97=Y names a request from before a reset | Of any numbering | B |
+| `SequenceChecker`, gap fills | A pending notice or reject may be gap-filled only after a takeover | Also if it was repeated with 97=Y | B: "its earlier number may be gap-filled" |
+| `ExactNumberingChecker` | A gap fill as long as the lease is a takeover | Not before a refused Logon, if the session has more events than the lease. Such a gap fill covers repeated messages. | B |
+| `RequestChecker` | A request that is not gap-filled needs an outcome | Unless its gateway may have lost its disk before a reset. A pending notice still needs the loss of all copies. Only scheduled resets reach this, because the brokers settle before 141=Y. | "If the broker gap-fills a request instead": a reset resends nothing either |
+| `RequestChecker`, `RESPONSE_TIMEOUT` | From the request's write | From the venue's repeated ResendRequest, if the broker's engine has discarded the first and so left its own gap open (seed 7000000036) | "A session's requests take effect in the order sent". Only the new engines reach this. |

@@ -33,6 +33,7 @@ final class EntryApplier {
     private final Runnable startArchive;
     private final LongConsumer recordActivationTime;
     private final Runnable onVersion4Activated;
+    private final Runnable startConfirmations;
     private final ReportRetention retention;
     private final IntConsumer freeRemovedRegions;
     private int appliedLength;
@@ -53,6 +54,7 @@ final class EntryApplier {
         this.budget = budget;
         this.startArchive = state::startArchive;
         this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
+        this.startConfirmations = () -> state.sessions.startConfirmations(state.purger::hasPurgedReports);
         this.retention = state.reclaimer.getRetention();
         this.batches = new BatchApplier(state, pipeline, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
@@ -126,6 +128,9 @@ final class EntryApplier {
         }
         if (previousVersion < ClusterVersion.V4 && clusterVersion >= ClusterVersion.V4) {
             onVersion4Activated.run();
+        }
+        if (previousVersion < ClusterVersion.V5 && clusterVersion >= ClusterVersion.V5) {
+            startConfirmations.run();
         }
         if (!FeedSessions.hasFeed(previousVersion) && FeedSessions.hasFeed(clusterVersion)) {
             feedSessions.requestNewSession(timestampNs);

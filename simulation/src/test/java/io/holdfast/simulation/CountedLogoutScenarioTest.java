@@ -7,8 +7,10 @@ import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +26,7 @@ class CountedLogoutScenarioTest {
 
     private static final String MALFORMED_ORDER = "11=BAD|21=4|55=SYM0|54=1|38=1|40=2|44=1";
 
-    private final SessionVenue venue = new SessionVenue(Policy.NONE);
+    private SessionVenue venue = new SessionVenue(Policy.NONE);
     private int expectedSeqNum = 3;
 
     @BeforeEach
@@ -185,6 +187,53 @@ class CountedLogoutScenarioTest {
         List<String> fills = recoverFills(PRIMARY);
 
         assertEachFillArrives(fills);
+    }
+
+    @Test
+    void deliversASkippedFillBeforeTheLaterOnes() {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        refuseLogon(PRIMARY);
+
+        List<String> quantities = recoverFills(PRIMARY).stream()
+                .sorted(Comparator.comparingInt(SessionVenue::getSeqNum))
+                .map(fill -> getField(fill, 14))
+                .distinct()
+                .toList();
+
+        assertThat(quantities).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void resendsTheRepeatedNumbersOfAnEarlierNumberingAfterAReset() {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        refuseLogon(PRIMARY);
+        recoverFills(PRIMARY);
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.logOnWithReset(PRIMARY);
+        venue.fillOrder(5);
+        venue.runForMs(100);
+
+        venue.broker.sendMessage("2", "7=4|16=4");
+
+        assertThat(venue.waitForMessage("43=Y")).contains("|34=4|", "|150=F|");
+    }
+
+    @Test
+    void repeatsTheFillsThatTheBrokerDidNotReadBeforeAnUpgrade() {
+        venue = new SessionVenue(Policy.NONE, /* seed= */ 1, ClusterVersion.V4);
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(3);
+        venue.broker.sendMessage("0", "112=UNRELATED");
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.runForMs(1000);
+        venue.upgradeCluster();
+        refuseLogon(PRIMARY);
+
+        assertEachFillArrives(recoverFills(PRIMARY));
     }
 
     @Test

@@ -44,7 +44,13 @@ final class ExactNumberingChecker {
         for (int index = 0; index < history.getEventCount(); index++) {
             EventType type = history.getEvent(index, event).getType();
             hasMoved |= type == EventType.CONNECTED && event.getCode() != 0;
-            if (type == EventType.GAP_FILL) {
+            boolean isRefusal =
+                    type == EventType.LOGON_REFUSED || (type == EventType.SENT_LOGON && event.getCode() != 0);
+            if (isRefusal && history.getEventCount() >= sequenceLease) {
+                // The earlier numbers of the messages that now repeat may be gap-filled, and outnumber so small a
+                // lease.
+                logons.clear();
+            } else if (type == EventType.GAP_FILL) {
                 gapFills.add(new GapFill(event.getSeqNum(), event.getRangeEnd()));
             } else if (type == EventType.LOGON) {
                 if (event.hasFlag(Event.RESET)) {

@@ -10,6 +10,7 @@ import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.loadgen.options.AuditSettings;
+import io.holdfast.loadgen.options.EngineQuirks;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.SessionSettings;
@@ -33,6 +34,9 @@ final class SeedPlanner {
     /** Seeds from this one on have long symbols, IDs and Parties, beside the controls. */
     static final long FIRST_LONG_FIELDS_SEED = 3_000_000_000L;
 
+    /** Seeds from this one on have scheduled resets, refused Logons, and engines that count Logouts or discard messages. */
+    static final long FIRST_LOGON_SEED = 6_000_000_000L;
+
     /** The values that a draw returns are listed by frequency. */
     private static final List<Integer> MATCHER_COUNTS = List.of(1, 3, 3, 3, 3, 5, 5, 5);
 
@@ -46,10 +50,11 @@ final class SeedPlanner {
 
     private final RandomGenerator random;
     private final Duration loadDuration;
-    private final boolean closesDay;
+    private boolean closesDay;
     private final boolean reclaimsReports;
     private final boolean delaysCopies;
     private boolean usesLongFields;
+    private boolean variesLogons;
 
     /** {@code delaysCopies} selects what {@link LateCopySchedule} needs: time, a backup gateway and many gap fills. */
     SeedPlanner(RandomGenerator random, boolean delaysCopies) {
@@ -63,6 +68,8 @@ final class SeedPlanner {
 
     ClusterPlan createClusterPlan(long seed) {
         usesLongFields = seed >= FIRST_LONG_FIELDS_SEED;
+        variesLogons = seed >= FIRST_LOGON_SEED;
+        closesDay |= variesLogons && !reclaimsReports && random.nextInt(3) == 0;
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         GatewaySettings gatewaySettings = new GatewaySettings(
                 defaults.logonTimeout(),
@@ -96,7 +103,7 @@ final class SeedPlanner {
                 /* slowReaderCount= */ drawOneIn(6),
                 /* nonReaderCount= */ drawOneIn(10),
                 /* resendRequesterCount= */ drawOneIn(6),
-                /* disconnectsPerSecond= */ drawOneIn(3) * random.nextDouble(2),
+                /* disconnectsPerSecond= */ drawOneIn(variesLogons ? 1 : 3) * random.nextDouble(2),
                 /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),
                 drawDuplicateRatio(),
                 /* massRequestRatio= */ drawOneIn(2) * 0.03);
@@ -111,7 +118,7 @@ final class SeedPlanner {
                 .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
                 .setUsesRegulatoryFields(plan.config().controls().calendar() != null)
                 .setUsesLongFields(usesLongFields)
-                .setSessions(sessions)
+                .setSessions(variesLogons ? sessions.withQuirks(drawQuirks()) : sessions)
                 .setMisbehavior(misbehavior)
                 .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
                 .build();
@@ -129,6 +136,13 @@ final class SeedPlanner {
             return 0.3;
         }
         return closesDay || reclaimsReports || random.nextInt(4) > 0 ? 0.06 : 0;
+    }
+
+    private EngineQuirks drawQuirks() {
+        return new EngineQuirks(
+                /* logoutCountingRatio= */ 0.5,
+                /* discardingRatio= */ 0.3,
+                /* invalidLogonRatio= */ Draws.drawValue(random, List.of(0.1, 0.3, 0.5)));
     }
 
     private MatcherSettings createMatcherSettings() {
@@ -180,7 +194,7 @@ final class SeedPlanner {
                 random.nextInt(4) > 0 ? FixVersion.FIX_4_4 : FixVersion.FIX_5_0_SP2,
                 /* dropCopy= */ index > 0 && random.nextInt(6) == 0,
                 /* cancelOnDisconnect= */ random.nextInt(3) == 0,
-                /* resetAtEndOfDay= */ false,
+                /* resetAtEndOfDay= */ variesLogons && random.nextInt(3) == 0,
                 random.nextInt(4) > 0
                         ? SelfTradePolicy.ALLOW
                         : Draws.drawValue(

@@ -9,6 +9,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
@@ -47,6 +48,10 @@ final class SessionVenue {
     }
 
     SessionVenue(Policy policy, long seed) {
+        this(policy, seed, ClusterVersion.LATEST);
+    }
+
+    SessionVenue(Policy policy, long seed, int clusterVersion) {
         boolean cancelsOnDisconnect = policy == Policy.CANCEL_ON_DISCONNECT;
         definition = ClusterPlan.createSession(
                 0,
@@ -60,6 +65,7 @@ final class SessionVenue {
                 .withDefinitions(List.of(definition, ClusterPlan.createSession(1)), ClusterPlan.createInstruments(1)));
         simulator = new Simulator(seed, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+        cluster.members.forEach(member -> member.setMaxClusterVersion(clusterVersion));
         primary = cluster.gateways.getFirst().node;
         backup = cluster.gateways.getLast().node;
         broker = createStandby();
@@ -157,6 +163,18 @@ final class SessionVenue {
                 .nextOutboundSeqNum(nextOutboundSeqNum)
                 .limit();
         return tryCommitCommand(command, length);
+    }
+
+    /** Restarts one node after another with the latest cluster version. */
+    void upgradeCluster() {
+        for (ClusterMember member : cluster.members) {
+            member.setMaxClusterVersion(ClusterVersion.LATEST);
+            member.node.kill();
+            endFaults();
+            runForMs(1000);
+        }
+        assertThat(cluster.findLeader().orElseThrow().getGauge("cluster_version"))
+                .isEqualTo(ClusterVersion.LATEST);
     }
 
     void pauseMatchers() {

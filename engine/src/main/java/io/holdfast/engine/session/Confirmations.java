@@ -3,6 +3,7 @@ package io.holdfast.engine.session;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.protocol.sbe.SessionStateEncoder;
 
 /**
  * What each session's broker has shown that it has read. It lags behind what is delivered, which was only written to the socket.
@@ -14,7 +15,12 @@ final class Confirmations {
 
     private static final int REPORT_INDEX = 1;
     private static final int SEQ_NUM = 2;
-    private static final int COLUMN_COUNT = 3;
+
+    // The old numbers of the messages that were last repeated, with an exclusive end.
+    private static final int REPEATED_BEGIN_SEQ_NUM = 3;
+    private static final int REPEATED_END_SEQ_NUM = 4;
+
+    private static final int COLUMN_COUNT = 5;
 
     private final LongTable rows;
     private final SessionRows sessionRows;
@@ -40,6 +46,15 @@ final class Confirmations {
         rows.raiseValue(sessionId, SEQ_NUM, record.confirmedSeqNum());
     }
 
+    /** The earlier cluster versions kept no confirmations, so all that they numbered since the last reset is in doubt. */
+    void trackEarlierDelivery(int sessionId) {
+        rows.setFlag(sessionId, IS_TRACKED, true);
+        rows.setValue(
+                sessionId,
+                REPORT_INDEX,
+                Math.min(sessionRows.getDeliveredReportIndex(sessionId), runs.findFirstReportIndex(sessionId) - 1));
+    }
+
     /** No report through {@code reportIndex} will be repeated. */
     void waiveReports(int sessionId, long reportIndex) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {
@@ -47,20 +62,39 @@ final class Confirmations {
         }
     }
 
-    void waiveDeliveredMessages(int sessionId) {
-        if (rows.getFlag(sessionId, IS_TRACKED)) {
+    /** Waives the delivered messages. */
+    void onRunsDropped(int sessionId) {
+        if (rows.getFlag(sessionId, IS_TRACKED) || rows.getFlag(sessionId, REPEATED_END_SEQ_NUM)) {
             rows.setFlag(sessionId, IS_TRACKED, false);
+            rows.setValue(sessionId, REPEATED_END_SEQ_NUM, 0);
         }
     }
 
-    /** Makes the unconfirmed messages undelivered, as far as they are retained. */
-    void revokeUnconfirmedDelivery(int sessionId) {
+    /** Extends the previous range unless the broker has confirmed a later message. Must precede the delivery of the new range. */
+    private void addRepeatedRange(int sessionId, long endSeqNum) {
+        if (runs.getDeliveredSeqNum(sessionId) >= rows.getValue(sessionId, REPEATED_END_SEQ_NUM)) {
+            long reportIndex = sessionRows.getDeliveredReportIndex(sessionId);
+            long beginSeqNum = runs.findFirstRepeatedSeqNum(
+                    sessionId, runs.findUndeliveredRuns(sessionId, reportIndex), reportIndex);
+            rows.setValue(sessionId, REPEATED_BEGIN_SEQ_NUM, Math.min(beginSeqNum, endSeqNum));
+        }
+        rows.setValue(sessionId, REPEATED_END_SEQ_NUM, endSeqNum);
+    }
+
+    void encodeRepeatedRange(int sessionId, SessionStateEncoder state) {
+        state.repeatedBeginSeqNum(rows.getValue(sessionId, REPEATED_BEGIN_SEQ_NUM))
+                .repeatedEndSeqNum(rows.getValue(sessionId, REPEATED_END_SEQ_NUM));
+    }
+
+    /** Makes the unconfirmed messages undelivered, as far as they are retained. They get new numbers from {@code firstSeqNum} on. */
+    void revokeUnconfirmedDelivery(int sessionId, long firstSeqNum) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {
             sessionRows.revokeDelivery(
                     sessionId,
                     Math.max(rows.getValue(sessionId, REPORT_INDEX), streams.getFirstReportIndex(sessionId) - 1));
             runs.lowerDeliveredSeqNum(sessionId, rows.getValue(sessionId, SEQ_NUM));
-            waiveDeliveredMessages(sessionId);
+            rows.setFlag(sessionId, IS_TRACKED, false);
         }
+        addRepeatedRange(sessionId, firstSeqNum);
     }
 }

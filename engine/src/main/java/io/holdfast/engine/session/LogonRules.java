@@ -68,8 +68,9 @@ final class LogonRules {
 
     private static Numbering selectNumbering(Attempt attempt, Session session) {
         // Failed Logons raise the number of a broker that has reset, so any number that cannot be the old one counts.
-        boolean hasRestarted =
-                session.nextInboundSeqNum() == 1 || attempt.inboundSeqNum() < session.nextInboundSeqNum();
+        boolean hasRestarted = attempt.inboundSeqNum() == 1
+                || attempt.inboundSeqNum() < session.nextInboundSeqNum()
+                || (session.nextInboundSeqNum() == 1 && session.unusedSeqNum() == 1);
         if (attempt.hasResetFlag() || (session.isResetDue() && hasRestarted)) {
             return Numbering.RESET;
         }

@@ -47,6 +47,10 @@ public final class ReportPurger implements PurgedRecords {
         return segments.isPurging();
     }
 
+    public boolean hasPurgedReports(int sessionId) {
+        return purgedSessionFlags.getFlag(sessionId, 0);
+    }
+
     /** Starts to purge the reports from the store position {@code startPosition} on. */
     public CommandOutcome startPurge(String firm, long startPosition) {
         int firmId = directory.findFirmId(firm);
@@ -102,7 +106,7 @@ public final class ReportPurger implements PurgedRecords {
     @Override
     public void forEachRecord(PositionRange range, LongLongConsumer consumer) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
-            if (purgedSessionFlags.getFlag(sessionId, 0)) {
+            if (hasPurgedReports(sessionId)) {
                 long endIndex = streams.findReportIndex(sessionId, range.end());
                 for (long index = streams.findReportIndex(sessionId, range.getFirstRecordPosition());
                         index < endIndex;

@@ -256,6 +256,30 @@ public final class SequenceRuns {
                 firstRun, endRun, firstSeqNum, lastReportIndex - deliveredReportIndex, localMessageCount);
     }
 
+    /** Returns the first report that has a number since the last reset, or {@code Long.MAX_VALUE}. */
+    long findFirstReportIndex(int sessionId) {
+        for (long run = getFirstRun(sessionId); run < getEndRun(sessionId); run++) {
+            if (!isLocalMessage(sessionId, run)) {
+                return getField(sessionId, run, TARGET);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the number from which a renumbering of {@code undelivered} repeats every stored message, or {@code Long.MAX_VALUE}. */
+    long findFirstRepeatedSeqNum(int sessionId, UndeliveredRuns undelivered, long deliveredReportIndex) {
+        long seqNum = Long.MAX_VALUE;
+        for (long run = getEndRun(sessionId) - 1; run >= undelivered.firstRun(); run--) {
+            long deliveredCount =
+                    isLocalMessage(sessionId, run) ? 0 : deliveredReportIndex + 1 - getField(sessionId, run, TARGET);
+            seqNum = getField(sessionId, run, FIRST_SEQ_NUM) + Math.clamp(deliveredCount, 0, getLength(sessionId, run));
+            if (deliveredCount > 0) {
+                break;
+            }
+        }
+        return Math.max(seqNum, getDeliveredSeqNum(sessionId) + 1);
+    }
+
     /**
      * Numbers {@code dropped} again, in order.
      *

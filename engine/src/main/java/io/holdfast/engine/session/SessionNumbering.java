@@ -333,14 +333,14 @@ public final class SessionNumbering {
      * has skipped one of their numbers for each refused Logon.
      */
     void repeatUnconfirmedMessages(int sessionId, long firstSeqNum) {
-        table.confirmations.revokeUnconfirmedDelivery(sessionId);
+        table.confirmations.revokeUnconfirmedDelivery(sessionId, firstSeqNum);
         renumberUndeliveredMessages(sessionId, firstSeqNum);
         runs.raiseDeliveredSeqNum(sessionId, firstSeqNum - 1);
     }
 
     private void presetReply(int sessionId, long nextSeqNum) {
         if (table.logonHistory.getLastLogoutSeqNum(sessionId) > 0) {
-            table.confirmations.revokeUnconfirmedDelivery(sessionId);
+            table.confirmations.revokeUnconfirmedDelivery(sessionId, nextSeqNum);
             table.logonHistory.clearLogouts(sessionId);
         }
         table.legacyRefusals.clearLogouts(sessionId);
@@ -396,7 +396,7 @@ public final class SessionNumbering {
     private void dropRuns(int sessionId) {
         unsentNumbers.onRunsDropped(sessionId, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
         runs.dropRuns(sessionId);
-        table.confirmations.waiveDeliveredMessages(sessionId);
+        table.confirmations.onRunsDropped(sessionId);
     }
 
     private void completeReset(int sessionId, int lastEpochBeforeReset) {

@@ -70,6 +70,16 @@ public final class SessionTable {
         return legacyRefusals;
     }
 
+    /**
+     * Called when {@link LogonRules} come into force. On a session with a scheduled reset, delivery has always needed a confirmation,
+     * and purged reports cannot be repeated.
+     */
+    public void startConfirmations(IntPredicate hasPurgedReports) {
+        IntStream.range(0, directory.getSessionCount())
+                .filter(sessionId -> !directory.resetsAtEndOfDay(sessionId) && !hasPurgedReports.test(sessionId))
+                .forEach(confirmations::trackEarlierDelivery);
+    }
+
     /** Tells whether {@link LogonRules} are in force, under which the unconfirmed messages repeat after a refused Logon. */
     boolean repeatsAfterRefusal() {
         return version.isAtLeast(ClusterVersion.V5);
@@ -164,6 +174,9 @@ public final class SessionTable {
                     .resetLogonSeqNum(logonHistory.getResetLogonSeqNum(sessionId))
                     .epochFloor(version.isAtLeast(ClusterVersion.V4) ? (int) epochFloor.getValue(0, 0) : 0);
             handoverRequests.encodeRequest(sessionId, encoder);
+            if (!isResetDeferred(sessionId)) {
+                confirmations.encodeRepeatedRange(sessionId, encoder);
+            }
             encodeUndeliveredMessages(sessionId);
             rows.encodeLogon(sessionId, clientId, encoder);
         }

@@ -13,6 +13,8 @@ final class DeliveryTracker {
     private final boolean needsConfirmation;
     private final long grantedReportIndex;
     private final long replySeqNum;
+    private final long repeatedBeginSeqNum;
+    private final long repeatedEndSeqNum;
     private final DeliveryConfirmation reportConfirmation;
     private final DeliveryConfirmation seqNumConfirmation;
     private long gapBeginSeqNum;
@@ -48,6 +50,8 @@ final class DeliveryTracker {
         this.confirmationDelayNs = confirmationDelayNs;
         grantedReportIndex = grant.deliveredReportIndex();
         replySeqNum = grant.replySeqNum();
+        repeatedBeginSeqNum = grant.repeatedBeginSeqNum();
+        repeatedEndSeqNum = grant.repeatedEndSeqNum();
         recoveredReportIndex = grantedReportIndex;
         boolean isBehindReply = grant.renumberedCount() > 0;
         gapBeginSeqNum = isBehindReply ? grant.replySeqNum() + 1 : grant.firstUndeliveredSeqNum();
@@ -95,6 +99,14 @@ final class DeliveryTracker {
     /** Returns the number after the gap. */
     long getGapEndSeqNum() {
         return gapEndSeqNum;
+    }
+
+    /**
+     * Returns the number up to which a resend from {@code beginSeqNum} is gap-filled. A broker that asks from within the messages that
+     * repeat after a refused Logon may have skipped the earlier ones, so it must get the later ones only as repeats, in order.
+     */
+    long skipRepeatedMessages(long beginSeqNum) {
+        return beginSeqNum > repeatedBeginSeqNum ? Math.max(beginSeqNum, repeatedEndSeqNum) : beginSeqNum;
     }
 
     /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */

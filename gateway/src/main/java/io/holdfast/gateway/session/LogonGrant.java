@@ -23,7 +23,9 @@ public record LogonGrant(
         long renumberedReportCount,
         boolean resetRevocable,
         int epochFloor,
-        long resetLogonSeqNum) {
+        long resetLogonSeqNum,
+        long repeatedBeginSeqNum,
+        long repeatedEndSeqNum) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -45,7 +47,9 @@ public record LogonGrant(
                 Math.max(0, state.renumberedReportCount()),
                 state.resetRevocable() == Flag.TRUE,
                 Math.max(0, state.epochFloor()),
-                Math.max(0, state.resetLogonSeqNum()));
+                Math.max(0, state.resetLogonSeqNum()),
+                Math.max(0, state.repeatedBeginSeqNum()),
+                Math.max(0, state.repeatedEndSeqNum()));
     }
 
     /** A matcher of an earlier release does not send the field, so any number may be undelivered. */

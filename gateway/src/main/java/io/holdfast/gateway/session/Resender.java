@@ -252,6 +252,9 @@ final class Resender implements Fetch {
                 && releasedPosition >= range.watermarkPosition) {
             fetching = true;
             range.isStarted = true;
+            // The last number is always fetched, because the reply to that fetch ends the range.
+            range.fetchSeqNum = Math.max(
+                    range.fetchSeqNum, Math.min(range.endSeqNum, delivery.skipRepeatedMessages(range.beginSeqNum)));
             fetches.schedule(this);
         }
         return false;
@@ -319,6 +322,9 @@ final class Resender implements Fetch {
         if (range.isUnrequested
                 && item.reportIndex() != 0
                 && item.reportIndex() <= delivery.getDeliveredReportIndex()) {
+            return true;
+        }
+        if (item.seqNum() < delivery.skipRepeatedMessages(range.beginSeqNum)) {
             return true;
         }
         fillGap(range, item.seqNum());

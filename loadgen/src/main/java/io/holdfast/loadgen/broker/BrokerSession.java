@@ -3,6 +3,7 @@ package io.holdfast.loadgen.broker;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.DisconnectReason;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
@@ -21,6 +22,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
 
     /** The Text(58) of the venue's Logout at a scheduled reset. */
     private static final String NEW_LOGON_TEXT = "The venue requires a new Logon";
+
+    private static final String RESET_DUE_PREFIX = "A scheduled reset is due";
+    private static final String TOO_LOW_PREFIX = "MsgSeqNum too low";
 
     private enum State {
         DISCONNECTED,
@@ -212,22 +216,23 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
     public void onConnected(long nowNs) {
         history.appendEvent(EventType.CONNECTED, nowNs, context.appendedEvent)
                 .setCode((byte) gateways.getAddressIndex());
-        if (resetsAtLogon) {
+        boolean hasResetFlag = resetsAtLogon && !isResetScheduled;
+        if (hasResetFlag) {
             outbound.resetNumbers();
             inbound.resetNumbers();
         }
         Event logon = sendMessage(EventType.SENT_LOGON, nowNs);
-        // A scheduled reset needs no 141=Y. A retry does, because the venue may have applied the first Logon.
-        logon.addFlag(resetsAtLogon && !isResetScheduled ? Event.RESET : 0);
-        isResetScheduled = false;
+        logon.addFlag(hasResetFlag ? Event.RESET : 0);
+        logon.setCode((byte) (!hasResetFlag && settings.quirks().drawInvalidLogon(context.random) ? 1 : 0));
         logon.setRangeBegin(plan.sendsNextExpected() ? inbound.getNextExpected() : 0);
     }
 
     @Override
     public void onMessage(FixMessage message, long nowNs) {
         if (state == State.LOGGING_ON && message.getMsgType() != MsgTypes.LOGON) {
-            // The Logout that refuses a Logon is not part of the session's numbering.
-            if (message.getMsgType() != MsgTypes.LOGOUT) {
+            if (message.getMsgType() == MsgTypes.LOGOUT) {
+                onLogonRefused(message, nowNs);
+            } else {
                 onGarbledInput(nowNs);
             }
             disconnect(DisconnectReason.LOGON_FAILED, nowNs);
@@ -239,6 +244,18 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         }
         Event event = context.recorder.recordMessage(message, history, nowNs);
         int seqNum = event.getSeqNum();
+        if (seqNum > inbound.getNextExpected() && event.getType() != EventType.LOGON) {
+            if (event.getType() == EventType.LOGOUT && plan.countsLogouts()) {
+                inbound.skipNumber();
+            } else if (event.getType() != EventType.LOGOUT && plan.discardsAboveGap()) {
+                inbound.discardNumber(seqNum);
+                if (event.getType() == EventType.RESEND_REQUEST) {
+                    event.setCode(Codes.DISCARDED_RESEND_REQUEST);
+                }
+                sendResendRequest(/* endSeqNum= */ 0, nowNs);
+                return;
+            }
+        }
         inbound.addNumbers(seqNum, event.getType() == EventType.GAP_FILL ? event.getRangeEnd() : seqNum + 1);
         if (event.hasFlag(Event.POSS_DUP)) {
             context.metrics.onVenueProgress();
@@ -248,7 +265,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         } else {
             onSessionMessage(event, message, nowNs);
         }
-        if (inbound.needsResendRequest()) {
+        if (inbound.needsResendRequest() && !plan.discardsAboveGap()) {
             requestGap(nowNs);
         }
     }
@@ -313,6 +330,7 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         }
         logon.addFlag(resetsAtLogon ? Event.RESET : 0);
         resetsAtLogon = false;
+        isResetScheduled = false;
         logonCount++;
         context.metrics.onLoggedOn();
         setState(State.ACTIVE, nowNs);
@@ -322,6 +340,9 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             if (logon.getRangeBegin() != 0) {
                 startResend(logon.getRangeBegin(), 0);
             }
+        } else if (plan.discardsAboveGap()) {
+            // Such an engine notices its gap only at the next message.
+            sendMessage(EventType.SENT_TEST_REQUEST, nowNs);
         }
     }
 
@@ -335,11 +356,32 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
             writeOutput(nowNs);
             disconnect(DisconnectReason.LOGOUT_BY_VENUE, nowNs);
             if (plan.resetsAtEndOfDay() && NEW_LOGON_TEXT.equals(logout.getString(Tags.TEXT))) {
-                resetsAtLogon = true;
-                isResetScheduled = true;
-                outbound.abandonUnsettledRequests();
+                startScheduledReset();
             }
         }
+    }
+
+    private void onLogonRefused(FixMessage logout, long nowNs) {
+        Event refusal = history.appendEvent(EventType.LOGON_REFUSED, nowNs, context.appendedEvent);
+        String text = logout.getString(Tags.TEXT);
+        // While a reset may be due, the Logout can belong to either numbering.
+        refusal.setSeqNum(resetsAtLogon || plan.resetsAtEndOfDay() ? 0 : (int) logout.getLong(Tags.MSG_SEQ_NUM));
+        refusal.setRangeBegin(plan.countsLogouts() ? inbound.skipNumber() : 0);
+        if (text.startsWith(RESET_DUE_PREFIX)) {
+            startScheduledReset();
+        } else if (text.startsWith(TOO_LOW_PREFIX)) {
+            // No reset is due, so a broker that has made one needs 141=Y.
+            isResetScheduled = false;
+        }
+    }
+
+    /** The Logons that follow have no 141=Y, and each takes a number. */
+    private void startScheduledReset() {
+        resetsAtLogon = true;
+        isResetScheduled = true;
+        outbound.abandonUnsettledRequests();
+        outbound.resetNumbers();
+        inbound.resetNumbers();
     }
 
     private void startResend(int beginSeqNum, int endSeqNum) {
@@ -349,10 +391,14 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
 
     private void requestGap(long nowNs) {
         int lastSeqNum = inbound.markGapRequested();
+        sendResendRequest(context.random.nextBoolean() ? lastSeqNum : 0, nowNs);
+    }
+
+    private void sendResendRequest(int endSeqNum, long nowNs) {
         Event request = sendMessage(EventType.SENT_RESEND_REQUEST, nowNs);
         request.setCode((byte) 1);
         request.setRangeBegin(inbound.getNextExpected());
-        request.setRangeEnd(context.random.nextBoolean() ? lastSeqNum : 0);
+        request.setRangeEnd(endSeqNum);
     }
 
     private Event sendMessage(EventType type, long timeNs) {

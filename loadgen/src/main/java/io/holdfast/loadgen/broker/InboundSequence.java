@@ -15,16 +15,19 @@ final class InboundSequence {
     private int replayNext;
     private int replayEnd;
 
+    /** The number after the highest that was discarded. */
+    private int discardedEnd;
+
     int getNextExpected() {
         return nextExpected;
     }
 
     boolean hasGap() {
-        return aheadEnd != 0;
+        return aheadEnd != 0 || nextExpected < discardedEnd;
     }
 
     boolean needsResendRequest() {
-        return hasGap() && nextExpected >= requestedEnd;
+        return aheadEnd != 0 && nextExpected >= requestedEnd;
     }
 
     /** Notes that the venue will resend the gap, and returns the gap's last number. */
@@ -50,7 +53,7 @@ final class InboundSequence {
         }
         if (begin <= nextExpected) {
             nextExpected = Math.max(nextExpected, end);
-            if (hasGap() && nextExpected >= aheadBegin) {
+            if (aheadEnd != 0 && nextExpected >= aheadBegin) {
                 nextExpected = Math.max(nextExpected, aheadEnd);
                 aheadBegin = 0;
                 aheadEnd = 0;
@@ -63,12 +66,22 @@ final class InboundSequence {
         }
     }
 
+    void discardNumber(int seqNum) {
+        discardedEnd = Math.max(discardedEnd, seqNum + 1);
+    }
+
+    /** Gives the expected number up, and returns it. */
+    int skipNumber() {
+        return nextExpected++;
+    }
+
     /** Forgets the outstanding requests, which end with their connection. */
     void endConnection() {
         aheadBegin = 0;
         aheadEnd = 0;
         requestedEnd = 0;
         replayEnd = 0;
+        discardedEnd = 0;
     }
 
     void resetNumbers() {

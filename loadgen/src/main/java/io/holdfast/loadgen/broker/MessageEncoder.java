@@ -179,7 +179,7 @@ final class MessageEncoder {
 
     private void putLogonFields(SessionPlan plan, Event logon) {
         writer.putLong(Tags.ENCRYPT_METHOD, 0);
-        writer.putLong(Tags.HEART_BT_INT, heartbeatSeconds);
+        writer.putLong(Tags.HEART_BT_INT, logon.getCode() == 0 ? heartbeatSeconds : 0);
         if (logon.hasFlag(Event.RESET)) {
             writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
         }

@@ -7,6 +7,7 @@ import io.holdfast.fix.codec.Tags;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -206,7 +207,7 @@ final class MessageRecorder {
             return event.getClOrdId();
         }
         if (message.getFlag(Tags.POSS_RESEND)) {
-            return findRequestBeforeReset(seqNum, history);
+            return findRequestOfRepeat(seqNum, history);
         }
         for (int index = event.getIndex(); index > 0; index--) {
             if (history.getEvent(index, request).getType().isSent() && request.getSeqNum() <= seqNum) {
@@ -216,20 +217,22 @@ final class MessageRecorder {
         return 0;
     }
 
-    /** A reject with PossResend=Y was numbered again by a reset, so {@code seqNum} belongs to an earlier numbering. */
-    private int findRequestBeforeReset(int seqNum, SessionHistory history) {
-        boolean isBeforeReset = false;
+    /**
+     * A reject with 97=Y follows a refused Logon or a reset, so its request may be of any numbering. If several have its number and
+     * ClOrdID, it is the latest without another outcome.
+     */
+    private int findRequestOfRepeat(int seqNum, SessionHistory history) {
+        int latestIndex = 0;
         for (int index = event.getIndex(); index > 0; index--) {
             EventType type = history.getEvent(index, request).getType();
-            isBeforeReset |= type == EventType.LOGON && request.hasFlag(Event.RESET);
-            if (isBeforeReset
-                    && type.isRequest()
-                    && request.getSeqNum() == seqNum
-                    && request.getClOrdId() == event.getClOrdId()) {
-                return index;
+            if (type.isRequest() && request.getSeqNum() == seqNum && request.getClOrdId() == event.getClOrdId()) {
+                if (request.getOutcome() == Outcome.UNANSWERED || request.getOutcome() == Outcome.BUSINESS_REJECTED) {
+                    return index;
+                }
+                latestIndex = Math.max(latestIndex, index);
             }
         }
-        return 0;
+        return latestIndex;
     }
 
     /** Returns the index of a request of this session, {@link Event#FOREIGN_ID}, or 0 if the field names neither. */

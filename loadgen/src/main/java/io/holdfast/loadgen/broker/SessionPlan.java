@@ -31,7 +31,9 @@ record SessionPlan(
         SessionProfile profile,
         Role role,
         double flowShare,
-        boolean sendsNextExpected) {
+        boolean sendsNextExpected,
+        boolean countsLogouts,
+        boolean discardsAboveGap) {
     enum Role {
         NORMAL,
         SLOW_READER,
@@ -81,7 +83,9 @@ record SessionPlan(
                     profile,
                     role,
                     isDropCopy ? 0 : shares[rank++],
-                    sendsNextExpected));
+                    sendsNextExpected,
+                    options.sessions().quirks().drawCountsLogouts(random),
+                    options.sessions().quirks().drawDiscardsAboveGap(random)));
         }
         return plans;
     }

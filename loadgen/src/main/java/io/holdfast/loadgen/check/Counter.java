@@ -11,6 +11,8 @@ public enum Counter {
     STATUS_ANSWERS,
     LOGONS,
     FAILED_LOGONS,
+    /** The failed Logons that got a Logout. */
+    REFUSED_LOGONS,
     /** Logouts that the broker did not ask for. */
     LOGOUTS,
     /** Connections that the venue closed or that timed out. */

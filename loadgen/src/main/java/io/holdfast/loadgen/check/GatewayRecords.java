@@ -1,6 +1,7 @@
 package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -28,6 +29,8 @@ final class GatewayRecords {
     private final Event event = new Event();
     private final NavigableMap<Integer, Integer> addressesByConnectIndex = new TreeMap<>();
     private final NavigableSet<Integer> logonIndexes = new TreeSet<>();
+    private final NavigableSet<Integer> resendRequestIndexes = new TreeSet<>();
+    private final NavigableSet<Integer> resetIndexes = new TreeSet<>();
 
     /** The first pending notice of each request, unless it arrived in a resend. */
     private final Int2IntHashMap noticeIndexes = new Int2IntHashMap(0);
@@ -45,6 +48,11 @@ final class GatewayRecords {
                 addressesByConnectIndex.put(index, (int) event.getCode());
             } else if (type == EventType.LOGON) {
                 logonIndexes.add(index);
+                if (event.hasFlag(Event.RESET)) {
+                    resetIndexes.add(index);
+                }
+            } else if (type == EventType.RESEND_REQUEST) {
+                resendRequestIndexes.add(index);
             } else if (isLocalResponse(event) && !event.hasFlag(Event.POSS_DUP)) {
                 localResponseIndexes.putIfAbsent(event.getLink(), index);
                 if (event.isPendingNotice()) {
@@ -166,6 +174,26 @@ final class GatewayRecords {
                 && logonIndex < outcomeIndex
                 && mayMissJournal(requestIndex, logonIndex)
                 && mayMissCopies(requestIndex, noticeIndex, getInterval(connectIndex, logonIndex));
+    }
+
+    /**
+     * Returns when the venue had to repeat a ResendRequest that the broker discarded, if the request waited behind that gap. Otherwise
+     * returns 0.
+     */
+    long findRepeatedResendRequestNs(int requestIndex) {
+        Integer previousIndex = resendRequestIndexes.lower(requestIndex);
+        Integer nextIndex = resendRequestIndexes.higher(requestIndex);
+        boolean isBehindGap = previousIndex != null
+                && nextIndex != null
+                && isOneConnection(previousIndex, nextIndex)
+                && history.getEvent(previousIndex, event).getCode() == Codes.DISCARDED_RESEND_REQUEST;
+        return isBehindGap ? history.getEvent(nextIndex, event).getTimeNs() : 0;
+    }
+
+    /** Returns whether the request's gateway may have lost its disk before a reset, after which the broker cannot resend it. */
+    boolean mayLoseRequestBeforeReset(int requestIndex) {
+        Integer resetIndex = resetIndexes.higher(requestIndex);
+        return resetIndex != null && getFaultsAt(requestIndex).mayLoseDisk(getInterval(requestIndex, resetIndex));
     }
 
     /** Returns whether every disk with a copy of the request may have been lost. */

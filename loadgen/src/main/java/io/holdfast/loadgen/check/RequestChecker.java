@@ -197,7 +197,7 @@ final class RequestChecker {
     private void checkOutcomeExists() {
         int index = request.getIndex();
         boolean isUnanswered = outcomes[index] == Outcome.UNANSWERED;
-        if (isUnanswered && !request.hasFlag(Event.GAP_FILLED)) {
+        if (isUnanswered && !request.hasFlag(Event.GAP_FILLED) && !records.mayLoseRequestBeforeReset(index)) {
             findings.addViolation(ViolationKind.REQUEST_LOST, request, "has no outcome");
         } else if (pendingIndexes.contains(index) && !records.mayLoseAllCopies(index)) {
             findings.addViolation(ViolationKind.HELD_CANCEL_LOST, request, "has a pending notice and no outcome");
@@ -220,7 +220,8 @@ final class RequestChecker {
         if (writtenNs == 0 || waitEndNs == NO_MESSAGE || isWithdrawn) {
             return;
         }
-        long waitNs = waitEndNs - writtenNs;
+        long repeatNs = records.findRepeatedResendRequestNs(request.getIndex());
+        long waitNs = waitEndNs - (repeatNs == 0 ? writtenNs : repeatNs);
         if (waitNs > responseTimeoutNs
                 && !venueEvents.mayDelayResponses(history.getProfile(), new Interval(writtenNs, waitEndNs))
                 && (records.hasLocalResponse(request.getIndex()) || !mayLackNotice.test(request.getIndex()))

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -38,12 +39,13 @@ final class SequenceChecker {
     private int logonCount;
     private int address = -1;
     private boolean hasPossResend;
+    private boolean followsTakeover;
     private long connectNs = Long.MIN_VALUE;
 
     /** When the last connection that got a Logon reply began. That Logon has made up for every earlier loss of a disk. */
     private long loggedOnConnectNs = Long.MIN_VALUE;
 
-    /** The event indexes of the moves, the resets, and the connections after a lost disk. */
+    /** The event indexes of the moves, the resets, the refused Logons and the connections after a lost disk. */
     private final NavigableSet<Integer> takeoverIndexes = new TreeSet<>();
 
     private final NavigableSet<Integer> logonIndexes = new TreeSet<>();
@@ -59,6 +61,14 @@ final class SequenceChecker {
 
     /** The MsgSeqNum of the last received message, or 0 if a ResendRequest has followed it. */
     private int previousSeqNum;
+
+    /** The numbers since the last reset for which the engine has counted the Logout of a refused Logon. */
+    private final IntHashSet skippedSeqNums = new IntHashSet();
+
+    /** Those since the last Logon reply or the broker's own reset, which belong to the numbering of the next reply. */
+    private final IntHashSet recentSkippedSeqNums = new IntHashSet();
+
+    private boolean hasSentResetFlag;
 
     SequenceChecker(SessionHistory history, long epochOffsetNs, CheckOptions options, Findings findings) {
         this.history = history;
@@ -77,14 +87,14 @@ final class SequenceChecker {
                 checkArrival();
             }
         }
-        checkNumbering();
+        checkNumbering(/* isScheduledReset= */ false);
         LongHashSet repeatedExecIds = new LongHashSet();
         int[] distinctMessages = hasPossResend ? removeRepeats(repeatedExecIds) : messages.toIntArray();
         checkGapFilledMessages(repeatedExecIds);
         return distinctMessages;
     }
 
-    /** Returns true if a move, a lost disk or a reset came between the first transmission of {@code message} and {@code index}. */
+    /** Returns true if a move, a lost disk, a refused Logon or a reset came between the first transmission of {@code message} and {@code index}. */
     private boolean hasTakeoverBetween(Event message, int index) {
         Integer takeoverIndex = takeoverIndexes.lower(index);
         // Distinct status messages can have equal bodies, so their original is unknown.
@@ -98,10 +108,22 @@ final class SequenceChecker {
             case CONNECTED -> {
                 if (address >= 0 && (address != event.getCode() || mayHaveLostDisk())) {
                     allowRepeats();
+                    followsTakeover = true;
                 }
                 address = event.getCode();
                 connectNs = event.getTimeNs();
             }
+            case SENT_LOGON -> {
+                hasSentResetFlag = event.hasFlag(Event.RESET);
+                if (event.getCode() != 0) {
+                    // An invalid Logon is refused even if its Logout is never read.
+                    allowRepeats();
+                }
+                if (event.getSeqNum() == 1) {
+                    recentSkippedSeqNums.clear();
+                }
+            }
+            case LOGON_REFUSED -> recordRefusal();
             case LOGON -> recordLogon();
             case DISCONNECTED -> countDisconnect();
             case SENT_RESEND_REQUEST -> {
@@ -123,9 +145,22 @@ final class SequenceChecker {
 
     private void recordLogon() {
         loggedOnConnectNs = connectNs;
-        takeoverLogonIndexes.set(
-                event.getIndex(), !logonIndexes.isEmpty() && takeoverIndexes.higher(logonIndexes.last()) != null);
+        takeoverLogonIndexes.set(event.getIndex(), !logonIndexes.isEmpty() && followsTakeover);
+        followsTakeover = false;
         logonIndexes.add(event.getIndex());
+    }
+
+    private void recordRefusal() {
+        findings.incrementCounter(Counter.REFUSED_LOGONS);
+        allowRepeats();
+        recentSkippedSeqNums.add(event.getRangeBegin());
+        if (event.getSeqNum() != 0 && event.getSeqNum() <= highestSeqNum) {
+            findings.addViolation(
+                    ViolationKind.SEQUENCE_NUMBER_REUSED,
+                    event,
+                    "numbers through " + highestSeqNum + " are already used");
+        }
+        highestSeqNum = Math.max(highestSeqNum, event.getSeqNum());
     }
 
     /** A Logon at the same gateway, with an intact disk, follows the commit of all that the gateway has sent. */
@@ -192,14 +227,16 @@ final class SequenceChecker {
         if (event.hasFlag(Event.RESET) && logonCount > 0) {
             int logonIndex = event.getIndex();
             allowRepeats();
-            checkNumbering();
+            checkNumbering(/* isScheduledReset= */ !hasSentResetFlag);
             history.getEvent(logonIndex, event);
         }
         logonCount++;
+        skippedSeqNums.addAll(recentSkippedSeqNums);
+        recentSkippedSeqNums.clear();
     }
 
-    /** Sweeps the messages since the last reset in MsgSeqNum order. */
-    private void checkNumbering() {
+    /** Sweeps the messages since the last reset in MsgSeqNum order. A scheduled reset discards what waits behind a gap. */
+    private void checkNumbering(boolean isScheduledReset) {
         Arrays.sort(sortKeys, 0, sortKeyCount);
         int nextSeqNum = 1;
         int gapFillEnd = 0;
@@ -207,7 +244,13 @@ final class SequenceChecker {
         for (int position = 0; position < sortKeyCount; position++) {
             history.getEvent((int) sortKeys[position] & Integer.MAX_VALUE, event);
             int seqNum = event.getSeqNum();
+            while (nextSeqNum < seqNum && skippedSeqNums.contains(nextSeqNum)) {
+                nextSeqNum++;
+            }
             if (seqNum > nextSeqNum) {
+                if (isScheduledReset) {
+                    break;
+                }
                 findings.addViolation(ViolationKind.UNFILLED_GAP, event, "expected MsgSeqNum " + nextSeqNum);
             }
             if (event.getType() == EventType.GAP_FILL) {
@@ -224,6 +267,7 @@ final class SequenceChecker {
             }
             nextSeqNum = Math.max(nextSeqNum, Math.max(seqNum + 1, gapFillEnd));
         }
+        skippedSeqNums.clear();
         sortKeyCount = 0;
         highestSeqNum = 0;
     }
@@ -269,7 +313,9 @@ final class SequenceChecker {
             history.getEvent(firstIndex, original);
             if (!hasTakeoverBetween(original, event.getIndex())) {
                 findings.addViolation(
-                        ViolationKind.ILLEGAL_REPEAT, event, "no move, lost disk or reset followed " + original);
+                        ViolationKind.ILLEGAL_REPEAT,
+                        event,
+                        "no move, lost disk, refused Logon or reset followed " + original);
             } else if (!hasSameBody(/* ignoresPendingStatus= */ true)) {
                 findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "the body differs from " + original);
             }
@@ -302,14 +348,13 @@ final class SequenceChecker {
                 : ~((long) link << Integer.SIZE | Integer.toUnsignedLong(event.getBodyHash()));
     }
 
-    /** A takeover may gap-fill a report that it repeats, and a local message that never reached the log. */
+    /** A gap fill may cover a message that was repeated, and after a takeover a local message that never reached the log. */
     private void checkGapFilledMessages(LongHashSet repeatedIdentities) {
         for (int position = 0; position < gapFilledMessages.size(); position++) {
             history.getEvent(gapFilledMessages.getInt(position), event);
-            boolean isTakenOver = GatewayRecords.isLocalResponse(event)
-                    ? mayBeUncommitted(event)
-                    : repeatedIdentities.contains(getIdentity());
-            if (!isTakenOver && !options.events().mayReclaimReports(getEarliestCreationNs())) {
+            boolean mayBeGapFilled = repeatedIdentities.contains(getIdentity())
+                    || (GatewayRecords.isLocalResponse(event) && mayBeUncommitted(event));
+            if (!mayBeGapFilled && !options.events().mayReclaimReports(getEarliestCreationNs())) {
                 findings.addViolation(ViolationKind.REPORT_GAP_FILLED, event, "a gap fill covers its number");
             }
         }

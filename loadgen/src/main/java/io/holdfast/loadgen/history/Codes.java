@@ -2,6 +2,9 @@ package io.holdfast.loadgen.history;
 
 /** The FIX 4.4 field values that events store. They are kept apart from the venue's own, so that errors don't cancel. */
 public final class Codes {
+    /** The code of a received ResendRequest that the broker's engine has discarded, because it arrived above a gap. */
+    public static final byte DISCARDED_RESEND_REQUEST = 1;
+
     public static final byte BUY = '1';
     public static final byte SELL = '2';
     public static final byte SELL_SHORT = '5';

@@ -21,6 +21,7 @@ public enum EventType {
     MASS_CANCEL(Category.REQUEST),
     MASS_STATUS(Category.REQUEST),
 
+    /** The code is 1 if its HeartBtInt is invalid. */
     SENT_LOGON(Category.SENT_SESSION),
     SENT_HEARTBEAT(Category.SENT_SESSION),
     SENT_TEST_REQUEST(Category.SENT_SESSION),
@@ -43,7 +44,9 @@ public enum EventType {
     BUSINESS_REJECT(Category.RECEIVED_APPLICATION),
     /** The code is TradSesStatus(340), and the TransactTime is that of the next open or close, or 0. */
     TRADING_SESSION_STATUS(Category.RECEIVED_APPLICATION),
-    SECURITY_STATUS(Category.RECEIVED_APPLICATION);
+    SECURITY_STATUS(Category.RECEIVED_APPLICATION),
+    /** A Logout has answered a Logon. The range begins at the MsgSeqNum for which the engine has counted it, or at 0. */
+    LOGON_REFUSED(Category.CONNECTION);
 
     private enum Category {
         CONNECTION,

@@ -15,7 +15,8 @@ public record SessionSettings(
         boolean useBackup,
         Duration failBackDelay,
         double nextExpectedRatio,
-        double gapFillRatio) {
+        double gapFillRatio,
+        EngineQuirks quirks) {
     public static final SessionSettings DEFAULT = new SessionSettings(30, true, Duration.ZERO, 0.25, 0.25);
 
     public SessionSettings {
@@ -24,16 +25,30 @@ public record SessionSettings(
         Ranges.checkRange("gapFillRatio", gapFillRatio, 0, 1);
     }
 
+    public SessionSettings(
+            int heartbeatSeconds,
+            boolean useBackup,
+            Duration failBackDelay,
+            double nextExpectedRatio,
+            double gapFillRatio) {
+        this(heartbeatSeconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio, EngineQuirks.NONE);
+    }
+
+    public SessionSettings withQuirks(EngineQuirks newQuirks) {
+        return new SessionSettings(
+                heartbeatSeconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio, newQuirks);
+    }
+
     public SessionSettings withoutBackup() {
-        return new SessionSettings(heartbeatSeconds, false, failBackDelay, nextExpectedRatio, gapFillRatio);
+        return new SessionSettings(heartbeatSeconds, false, failBackDelay, nextExpectedRatio, gapFillRatio, quirks);
     }
 
     /** Returns the settings of brokers that resend their requests, as stock engines do. */
     public SessionSettings withoutGapFills() {
-        return new SessionSettings(heartbeatSeconds, useBackup, failBackDelay, nextExpectedRatio, 0);
+        return new SessionSettings(heartbeatSeconds, useBackup, failBackDelay, nextExpectedRatio, 0, quirks);
     }
 
     public SessionSettings withHeartbeatSeconds(int seconds) {
-        return new SessionSettings(seconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio);
+        return new SessionSettings(seconds, useBackup, failBackDelay, nextExpectedRatio, gapFillRatio, quirks);
     }
 }
