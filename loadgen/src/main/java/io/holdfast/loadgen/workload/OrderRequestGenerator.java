@@ -15,19 +15,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The request mix of {@link OrderGenerator} in the matchers' protocol instead of FIX, for sessions at their first Logon.
- * A ClOrdID is the request's number, from 1, with leading zeros.
+ * A ClOrdID holds the request's number, from 1.
  */
 public final class OrderRequestGenerator {
     public static final int SESSION_EPOCH = 1;
     public static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
-    public static final int CL_ORD_ID_LENGTH = 20;
 
     private static final double AGGRESSIVE_SHARE = 0.06;
     private static final double REPLACE_SHARE = 0.12;
@@ -59,7 +56,7 @@ public final class OrderRequestGenerator {
     private final BitSet filledOrders = new BitSet();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final OrderRequestEncoder request = new OrderRequestEncoder();
-    private final UnsafeBuffer clOrdId = new UnsafeBuffer(new byte[CL_ORD_ID_LENGTH]);
+    private final NumberedClOrdIds clOrdIds;
     private double aggressiveShare;
     private double passiveShare = 1;
     private int requestNumber;
@@ -71,7 +68,15 @@ public final class OrderRequestGenerator {
     private int depthTicks;
     private TimeInForce targetTimeInForce = TimeInForce.DAY;
 
+    /** A status request or a new order with the number of an earlier ClOrdID. */
+    public record Probe(RequestType type, int sessionId, int clOrdId, String symbol, byte side) {}
+
     public OrderRequestGenerator(List<String> symbols, int sessionCount, RandomGenerator random) {
+        this(symbols, sessionCount, /* usesUuids= */ false, random);
+    }
+
+    public OrderRequestGenerator(List<String> symbols, int sessionCount, boolean usesUuids, RandomGenerator random) {
+        clOrdIds = new NumberedClOrdIds(usesUuids);
         this.random = random;
         this.symbols = symbols.stream()
                 .map(name -> name.getBytes(StandardCharsets.US_ASCII))
@@ -80,14 +85,6 @@ public final class OrderRequestGenerator {
         lastSeqNums = new long[sessionCount];
         openOrders = new IntArrayList[sessionCount];
         Arrays.setAll(openOrders, _ -> new IntArrayList());
-    }
-
-    /** Returns the number of the ClOrdID whose length prefix is at {@code offset}, or 0 if it has another length. */
-    public static int parseClOrdId(DirectBuffer buffer, int offset) {
-        int digitCount = CL_ORD_ID_LENGTH / 2;
-        return buffer.getByte(offset) == CL_ORD_ID_LENGTH
-                ? buffer.parseNaturalIntAscii(offset + 1 + CL_ORD_ID_LENGTH - digitCount, digitCount)
-                : 0;
     }
 
     /** Steers the book to its target size. Until the first call, every request is a passive order. */
@@ -106,7 +103,7 @@ public final class OrderRequestGenerator {
     /** Keeps later cancels and replaces away from an order that {@code report} shows as filled. */
     public void onReport(ReportDecoder report) {
         if (report.ordStatus() == Codes.FILLED) {
-            filledOrders.set(parseClOrdId(report.buffer(), report.limit()));
+            filledOrders.set(NumberedClOrdIds.parseClOrdId(report.buffer(), report.limit()));
         }
     }
 
@@ -132,6 +129,17 @@ public final class OrderRequestGenerator {
         } else {
             encodeFields(sessionId, RequestType.CANCEL, OrderType.NONE, TimeInForce.DAY);
         }
+        return request.limit();
+    }
+
+    /** Writes {@code probe} at {@code offset}, and returns the offset of its end. */
+    public int encodeProbe(Probe probe, MutableDirectBuffer buffer, int offset) {
+        request.wrapAndApplyHeader(buffer, offset, header);
+        side = probe.side;
+        depthTicks = BOOK_DEPTH_TICKS;
+        OrderType orderType = probe.type == RequestType.STATUS ? OrderType.NONE : OrderType.LIMIT;
+        encodeTerms(probe.sessionId, probe.type, orderType, TimeInForce.DAY);
+        encodeTexts(probe.clOrdId, 0, probe.symbol.getBytes(StandardCharsets.US_ASCII));
         return request.limit();
     }
 
@@ -163,6 +171,20 @@ public final class OrderRequestGenerator {
     }
 
     private void encodeFields(int sessionId, RequestType type, OrderType orderType, TimeInForce timeInForce) {
+        encodeTerms(sessionId, type, orderType, timeInForce);
+        encodeTexts(++requestNumber, type == RequestType.NEW_ORDER ? 0 : targetNumber, symbols[symbol]);
+        if (orderType == OrderType.LIMIT
+                && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL)) {
+            IntArrayList orders = openOrders[sessionId];
+            orders.addInt(requestNumber);
+            orders.addInt(symbol);
+            orders.addInt(side);
+            orders.addInt(depthTicks);
+            orders.addInt(timeInForce.value());
+        }
+    }
+
+    private void encodeTerms(int sessionId, RequestType type, OrderType orderType, TimeInForce timeInForce) {
         request.sessionId(sessionId)
                 .sessionEpoch(SESSION_EPOCH)
                 .inboundSeqNum(++lastSeqNums[sessionId])
@@ -175,25 +197,15 @@ public final class OrderRequestGenerator {
                 .orderType(orderType)
                 .timeInForce(timeInForce)
                 .price((MID_PRICE_TICKS + (side == '1' ? -depthTicks : depthTicks)) * TICK_SIZE)
-                .quantity(1L + random.nextInt(MAX_QUANTITY))
-                .putClOrdId(formatClOrdId(++requestNumber), 0, CL_ORD_ID_LENGTH)
-                .putOrigClOrdId(formatClOrdId(targetNumber), 0, type == RequestType.NEW_ORDER ? 0 : CL_ORD_ID_LENGTH)
-                .putSymbol(symbols[symbol], 0, symbols[symbol].length)
-                .putAccount(clOrdId, 0, 0)
-                .putAttributes(clOrdId, 0, 0);
-        if (orderType == OrderType.LIMIT
-                && (timeInForce == TimeInForce.DAY || timeInForce == TimeInForce.GOOD_TILL_CANCEL)) {
-            IntArrayList orders = openOrders[sessionId];
-            orders.addInt(requestNumber);
-            orders.addInt(symbol);
-            orders.addInt(side);
-            orders.addInt(depthTicks);
-            orders.addInt(timeInForce.value());
-        }
+                .quantity(1L + random.nextInt(MAX_QUANTITY));
     }
 
-    private DirectBuffer formatClOrdId(int number) {
-        clOrdId.putNaturalPaddedIntAscii(0, CL_ORD_ID_LENGTH, number);
-        return clOrdId;
+    /** An {@code origNumber} of 0 omits the OrigClOrdID. */
+    private void encodeTexts(int number, int origNumber, byte[] symbolName) {
+        request.putClOrdId(clOrdIds.formatClOrdId(number), 0, clOrdIds.getLength())
+                .putOrigClOrdId(clOrdIds.formatClOrdId(origNumber), 0, origNumber == 0 ? 0 : clOrdIds.getLength())
+                .putSymbol(symbolName, 0, symbolName.length)
+                .putAccount(symbolName, 0, 0)
+                .putAttributes(symbolName, 0, 0);
     }
 }

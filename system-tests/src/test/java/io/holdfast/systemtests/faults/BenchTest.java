@@ -97,6 +97,14 @@ class BenchTest {
     }
 
     @Test
+    void runsADayWithOldClOrdIdsWithoutGateways(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench matcher-day --uuids --warm-up 4 --day-requests 5000", directory);
+
+        assertThat(run.assertExitCode(0))
+                .contains("matcher-day.restart_s ", "matcher-day.archive_s ", "matcher-day.probes ");
+    }
+
+    @Test
     void placesMoreOrdersThanOneWindowWithoutGateways(@TempDir Path directory) {
         CommandRun run =
                 SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1 --resting 100000", directory);

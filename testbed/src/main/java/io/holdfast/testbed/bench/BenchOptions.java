@@ -86,6 +86,14 @@ final class BenchOptions {
     @Option(names = "--day-reports", paramLabel = "N", description = "Reports of a full day.")
     long dayReportCount = 9_000_000;
 
+    @Option(names = "--day-requests", paramLabel = "N", description = "Requests of the scenario matcher-day.")
+    long dayRequestCount = 300_000_000;
+
+    @Option(
+            names = "--uuids",
+            description = "In matcher-day and matcher-rate, use UUIDs as ClOrdIDs instead of 20 digits.")
+    boolean usesUuids;
+
     @Option(
             names = "--mass-orders",
             paramLabel = "N",
@@ -137,6 +145,7 @@ final class BenchOptions {
             checkPositive("--snapshot-threshold", snapshotThresholdMib);
         }
         checkPositive("--day-reports", dayReportCount);
+        checkPositive("--day-requests", dayRequestCount);
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());
         checkPositive("--flood-sessions", floodSessionCount);

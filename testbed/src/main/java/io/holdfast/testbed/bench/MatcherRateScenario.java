@@ -30,6 +30,12 @@ final class MatcherRateScenario {
 
     static void runSearch(Bench bench, Figures figures) {
         TemporaryCluster cluster = bench.startMatchersAlone();
+        try (MatcherLoad load = startLoad(cluster, bench.options)) {
+            new MatcherRateScenario(cluster, load, figures).measureRates(bench.options);
+        }
+    }
+
+    static MatcherLoad startLoad(TemporaryCluster cluster, BenchOptions options) {
         LocalCluster nodes = cluster.getNodes();
         ClusterConfig config = nodes.getClusterFile().readDefinitions();
         // Under load the warm-up would last into the trials.
@@ -37,10 +43,7 @@ final class MatcherRateScenario {
                 () -> cluster.listMatchers().stream()
                         .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(config, cluster.readLog(matcher))),
                 TemporaryCluster.RECOVERY_TIMEOUT);
-
-        try (MatcherLoad load = new MatcherLoad(config, nodes::getDataDirectory, bench.options.testbed.getSeed())) {
-            new MatcherRateScenario(cluster, load, figures).measureRates(bench.options);
-        }
+        return new MatcherLoad(config, nodes::getDataDirectory, options.usesUuids, options.testbed.getSeed());
     }
 
     private void measureRates(BenchOptions options) {
@@ -51,7 +54,7 @@ final class MatcherRateScenario {
         load.runPhase(options.testbed.getRate(), options.warmUp);
 
         long rate = RateSearch.searchRate(options, this::runTrial);
-        checkFinalState();
+        checkFinalState(cluster, load);
         usage.addStateFigures(figures);
         figures.addFigure("orders_per_s", (double) rate, Target.atLeast(1_200_000));
     }
@@ -76,7 +79,8 @@ final class MatcherRateScenario {
     }
 
     /** The last fills can still be on their way when the last answer arrives. */
-    private void checkFinalState() {
+    static void checkFinalState(TemporaryCluster cluster, MatcherLoad load) {
+        ResourceUsage usage = new ResourceUsage(cluster);
         if (!Polling.waitUntil(load::areTradesBalanced, REPORT_TIMEOUT)) {
             throw new CommandException("the buyers' fills differ from the sellers'");
         }

@@ -79,8 +79,12 @@ final class ResourceUsage {
     }
 
     void addMemoryFigures(Figures figures, @Nullable Target matcherTarget, @Nullable Target gatewayTarget) {
-        figures.addMaximum("matcher_rss_mb", readPeakRssMb(cluster.listMatchers()), matcherTarget);
+        addMatcherMemoryFigure(figures, matcherTarget);
         figures.addMaximum("gateway_rss_mb", readPeakRssMb(cluster.listGateways()), gatewayTarget);
+    }
+
+    void addMatcherMemoryFigure(Figures figures, @Nullable Target target) {
+        figures.addMaximum("matcher_rss_mb", readPeakRssMb(cluster.listMatchers()), target);
     }
 
     /** Adds the size of the leader's state. */

@@ -31,6 +31,7 @@ enum Scenario {
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(MaxRateScenario::runSearch),
     MATCHER_RATE(MatcherRateScenario::runSearch),
+    MATCHER_DAY(MatcherDayScenario::runDay),
     IDLE(LoadScenarios::runIdle),
     ALLOCATION(LoadScenarios::runAllocation),
     MEMORY(LoadScenarios::runMemory),
@@ -98,7 +99,7 @@ enum Scenario {
 
     /** If false, the scenario starts a cluster of its own, which no other can use. */
     boolean usesCommonCluster() {
-        return this != MATCHER_RATE && this != STORAGE_LIMIT && this != MARKET_DATA;
+        return this != MATCHER_RATE && this != MATCHER_DAY && this != STORAGE_LIMIT && this != MARKET_DATA;
     }
 
     boolean needsFaultFiles() {

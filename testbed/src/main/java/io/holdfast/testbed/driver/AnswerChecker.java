@@ -1,6 +1,6 @@
 package io.holdfast.testbed.driver;
 
-import static io.holdfast.loadgen.workload.OrderRequestGenerator.parseClOrdId;
+import static io.holdfast.loadgen.workload.NumberedClOrdIds.parseClOrdId;
 
 import io.holdfast.control.CommandException;
 import io.holdfast.loadgen.history.Codes;
@@ -20,6 +20,11 @@ import org.agrona.collections.LongArrayQueue;
  */
 final class AnswerChecker {
     static final long UNSOLICITED = Long.MIN_VALUE;
+
+    /** Takes the place of a probe's OrigClOrdID. */
+    private static final int PROBE = Integer.MAX_VALUE;
+
+    final SampledOrders sampledOrders = new SampledOrders();
 
     /** By session: the values that {@link #onRequest} stores for each unanswered request. */
     private final LongArrayQueue[] unansweredRequests;
@@ -49,12 +54,12 @@ final class AnswerChecker {
         return tradeChecksum;
     }
 
-    void onRequest(OrderRequestDecoder request, long intendedNs) {
+    void onRequest(OrderRequestDecoder request, boolean isProbe, long intendedNs) {
         LongArrayQueue values = unansweredRequests[request.sessionId()];
         values.addLong(request.inboundSeqNum());
         values.addLong(hashIdentity(request.requestType(), request.side(), request.buffer(), request.limit()));
         values.addLong(hashTerms(request.orderType(), request.price(), request.quantity()));
-        values.addLong(parseClOrdId(request.buffer(), skipText(request.buffer(), request.limit())));
+        values.addLong(isProbe ? PROBE : parseClOrdId(request.buffer(), skipText(request.buffer(), request.limit())));
         values.addLong(intendedNs);
         unansweredCount++;
     }
@@ -68,6 +73,7 @@ final class AnswerChecker {
         int clOrdId = parseClOrdId(report.buffer(), report.limit());
         if (report.inboundSeqNum() == 0) {
             checkUnsolicitedReport(report, clOrdId);
+            sampledOrders.onReport(report);
             return UNSOLICITED;
         }
         LongArrayQueue values = unansweredRequests[report.sessionId()];
@@ -77,7 +83,13 @@ final class AnswerChecker {
                 "the request's type, side, ClOrdID and symbol",
                 report);
         long termsHash = values.pollLong();
-        checkOutcome(report, clOrdId, (int) values.pollLong(), termsHash);
+        int origClOrdId = (int) values.pollLong();
+        if (origClOrdId == PROBE) {
+            checkRule(sampledOrders.checkProbeResponse(report, clOrdId), "the state of the ClOrdID's order", report);
+        } else {
+            checkOutcome(report, clOrdId, origClOrdId, termsHash);
+            sampledOrders.onReport(report);
+        }
         unansweredCount--;
         return values.pollLong();
     }
@@ -120,7 +132,11 @@ final class AnswerChecker {
             long hash = mixHash(mixHash(report.tradeId(), report.lastPrice()), report.lastQuantity());
             tradeChecksum += report.side() == Codes.BUY ? hash : -hash;
         } else {
-            checkRule(report.reason() == Reason.UNFILLED_REMAINDER, "a fill or the end of a remainder", report);
+            checkRule(
+                    report.reason() == Reason.UNFILLED_REMAINDER
+                            || (sampledOrders.isDayClosed() && report.execType() == Codes.EXPIRED),
+                    "a fill, the end of a remainder, or an expiry at the close",
+                    report);
         }
         if (report.leavesQuantity() == 0) {
             removeOpenOrder(clOrdId);

@@ -47,11 +47,17 @@ final class GatewayLoad {
     private CompletableFuture<PhaseResult> result = new CompletableFuture<>();
     private ArrivalProcess arrivals;
     private long unsentRestingOrderCount;
+    private double probeShare;
     private long startNs;
     private long endNs;
     private boolean isOverloaded;
 
-    GatewayLoad(ClusterConfig config, int gatewayIndex, Environment environment, RandomGenerator random) {
+    GatewayLoad(
+            ClusterConfig config,
+            int gatewayIndex,
+            boolean usesUuids,
+            Environment environment,
+            RandomGenerator random) {
         this.environment = environment;
         this.random = random;
         int sessionCount = config.sessions().size();
@@ -65,7 +71,10 @@ final class GatewayLoad {
         sessionSampler = new WeightedSampler(weights);
         flowShare = Arrays.stream(weights).sum();
         generator = new OrderRequestGenerator(
-                config.instruments().stream().map(InstrumentDefinition::symbol).toList(), sessionCount, random);
+                config.instruments().stream().map(InstrumentDefinition::symbol).toList(),
+                sessionCount,
+                usesUuids,
+                random);
         checker = new AnswerChecker(sessionCount);
         arrivals = new ArrivalProcess(0, 1, random);
     }
@@ -82,11 +91,12 @@ final class GatewayLoad {
     CompletableFuture<PhaseResult> placeRestingOrders(int totalCount) {
         targetOrderCount = Math.max(1, Math.round(totalCount * flowShare));
         unsentRestingOrderCount = targetOrderCount;
-        return startPhase(0, Duration.ZERO);
+        return startPhase(0, Duration.ZERO, /* probeShare= */ 0);
     }
 
-    /** Starts to send this gateway's share of {@code totalRate} requests per second. */
-    CompletableFuture<PhaseResult> startPhase(double totalRate, Duration duration) {
+    /** Starts to send this gateway's share of {@code totalRate} requests per second, of which {@code probeShare} are probes. */
+    CompletableFuture<PhaseResult> startPhase(double totalRate, Duration duration, double probeShare) {
+        this.probeShare = probeShare;
         startNs = environment.getClock().getNanoTime();
         endNs = startNs + duration.toNanos();
         arrivals = new ArrivalProcess(totalRate * flowShare, TrafficShape.DEFAULT.burstFactor(), random);
@@ -131,8 +141,11 @@ final class GatewayLoad {
     }
 
     private void submitRequest(ClusterClient client, long intendedNs) {
-        int length = generator.encodeRequest(sessionIds[sessionSampler.drawIndex(random)], message, 0);
-        checker.onRequest(request.wrapAndApplyHeader(message, 0, header), intendedNs);
+        boolean isProbe = probeShare > 0 && random.nextDouble() < probeShare;
+        int length = isProbe
+                ? generator.encodeProbe(checker.sampledOrders.drawProbe(random), message, 0)
+                : generator.encodeRequest(sessionIds[sessionSampler.drawIndex(random)], message, 0);
+        checker.onRequest(request.wrapAndApplyHeader(message, 0, header), isProbe, intendedNs);
         client.submit(message, 0, length);
     }
 }

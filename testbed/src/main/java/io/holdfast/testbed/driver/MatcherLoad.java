@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -30,7 +31,7 @@ public final class MatcherLoad implements AutoCloseable {
     private final CompletableFuture<String> failure = new CompletableFuture<>();
 
     /** {@code config} includes the sessions and instruments. The gateways' data directories are formatted. */
-    public MatcherLoad(ClusterConfig config, Function<NodeId, Path> dataDirectories, long seed) {
+    public MatcherLoad(ClusterConfig config, Function<NodeId, Path> dataDirectories, boolean usesUuids, long seed) {
         if (config.sessions().size() < config.gateways().size()) {
             throw new CommandException("--sessions is " + config.sessions().size()
                     + "; expected at least one for each of " + config.gateways().size() + " gateways");
@@ -38,7 +39,7 @@ public final class MatcherLoad implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(seed);
         for (NodeId node : config.listNodes(NodeId.Kind.GATEWAY)) {
             EventLoop loop = new EventLoop(dataDirectories.apply(node), EventLoop.Options.BLOCKING);
-            GatewayLoad load = new GatewayLoad(config, node.index(), loop, random.split());
+            GatewayLoad load = new GatewayLoad(config, node.index(), usesUuids, loop, random.split());
             drivers.add(new Driver(loop, load));
             threads.execute(() -> {
                 try (loop) {
@@ -57,9 +58,27 @@ public final class MatcherLoad implements AutoCloseable {
 
     /** Sends {@code rate} requests per second for {@code duration}, and waits for every answer. */
     public PhaseResult runPhase(double rate, Duration duration) {
-        return callDrivers(load -> load.startPhase(rate, duration), duration.plus(ANSWER_TIMEOUT)).stream()
+        return runPhase(rate, duration, /* probeShare= */ 0);
+    }
+
+    /** {@code probeShare} of the requests are status requests and duplicates of the orders that were sampled. */
+    public PhaseResult runPhase(double rate, Duration duration, double probeShare) {
+        return callDrivers(load -> load.startPhase(rate, duration, probeShare), duration.plus(ANSWER_TIMEOUT)).stream()
                 .reduce(PhaseResult::mergeWith)
                 .orElseThrow();
+    }
+
+    public void setSampling(boolean isSampling) {
+        updateSamples(orders -> orders.setSampling(isSampling));
+    }
+
+    /** Must precede the close, and only probes may follow it. */
+    public void onDayClosed() {
+        updateSamples(SampledOrders::onDayClosed);
+    }
+
+    public long countProbes() {
+        return sumCounters(checker -> checker.sampledOrders.getProbeCount());
     }
 
     /** Returns how many orders are open according to the reports so far. */
@@ -76,6 +95,12 @@ public final class MatcherLoad implements AutoCloseable {
     public void close() {
         drivers.forEach(driver -> driver.loop().stop());
         threads.close();
+    }
+
+    private void updateSamples(Consumer<SampledOrders> update) {
+        callDrivers(
+                load -> CompletableFuture.runAsync(() -> update.accept(load.getChecker().sampledOrders), Runnable::run),
+                ANSWER_TIMEOUT);
     }
 
     private long sumCounters(Function<AnswerChecker, Long> counter) {

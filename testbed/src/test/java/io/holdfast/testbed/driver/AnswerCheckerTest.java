@@ -89,6 +89,31 @@ class AnswerCheckerTest {
         assertThat(checker.getTradeChecksum()).isZero();
     }
 
+    @Test
+    void rejectsAcceptedDuplicateOfSampledOrder() {
+        sampleOrder();
+        sendRequest(1, RequestType.NEW_ORDER, /* isProbe= */ true);
+        assertThatThrownBy(() -> checkReport(1, _ -> {})).hasMessageContaining("the state of the ClOrdID's order");
+    }
+
+    @Test
+    void comparesStatusWithSampledOrder() {
+        sampleOrder();
+        Consumer<ReportEncoder> status =
+                report -> report.requestType(RequestType.STATUS).execType(Codes.ORDER_STATUS);
+        sendRequest(1, RequestType.STATUS, /* isProbe= */ true);
+        assertThat(checkReport(1, status)).isEqualTo(1);
+
+        fillOrder(1, Codes.BUY);
+        sendRequest(1, RequestType.STATUS, /* isProbe= */ true);
+        assertThatThrownBy(() -> checkReport(1, status)).hasMessageContaining("the state of the ClOrdID's order");
+    }
+
+    private void sampleOrder() {
+        checker.sampledOrders.setSampling(true);
+        openOrder(1);
+    }
+
     private void openOrder(int number) {
         sendRequest(number, RequestType.NEW_ORDER);
         checkReport(number, _ -> {});
@@ -112,6 +137,10 @@ class AnswerCheckerTest {
 
     /** A cancel names the previous request. */
     private void sendRequest(int number, RequestType type) {
+        sendRequest(number, type, /* isProbe= */ false);
+    }
+
+    private void sendRequest(int number, RequestType type, boolean isProbe) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
         new OrderRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
@@ -124,7 +153,8 @@ class AnswerCheckerTest {
                 .clOrdId(formatClOrdId(number))
                 .origClOrdId(formatClOrdId(number - 1))
                 .symbol("SYM");
-        checker.onRequest(new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()), number);
+        checker.onRequest(
+                new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()), isProbe, number);
     }
 
     /** Checks the acknowledgement of a new order after {@code editor} has changed it. */
