@@ -11,7 +11,7 @@ import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
 
 /**
- * Assigns each expiry to the date that acknowledged its order, for one pass over that date. Release 0fc5799f has ended the
+ * Assigns each expiry to the date that acknowledged its order, for one pass over that date. Release 0.2.0 has ended the
  * days that it imported before their expiries, so the next file owns those. OrderIDs rise, so a date's orders are one range.
  */
 final class ExpiryMatcher {

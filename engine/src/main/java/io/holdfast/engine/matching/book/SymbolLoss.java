@@ -6,7 +6,7 @@ import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 
 /**
- * Reproduces a defect of release 0fc5799f for the entries that it applied first. Each growth of its symbol table lost all
+ * Reproduces a defect of release 0.2.0 for the entries that it applied first. Each growth of its symbol table lost all
  * symbols of more than 8 bytes, so their requests were refused, and their next definition created a second instrument.
  */
 final class SymbolLoss {
