@@ -21,6 +21,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been {{ $labels.state }} for two minutes."}
+      - alert: HoldfastGatewayIsolated
+        expr: holdfast_gateway_isolated == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is cut off, and has sent its brokers to their backup address."}
       - alert: HoldfastFeedStale
         expr: holdfast_feed_current == 0
         for: 1m

@@ -1437,6 +1437,11 @@
     <field name="survivedRecovery" id="5" type="int64"/>
   </sbe:message>
 
+  <!-- From a gateway without a leader to the other gateways. Only one that a leader serves answers. -->
+  <sbe:message name="QueryLeaderService" id="302" sinceVersion="5"/>
+
+  <sbe:message name="LeaderService" id="303" sinceVersion="5"/>
+
   <!-- Storage budgets: template IDs 320 to 339. -->
 
   <!-- Logons and sequence numbers: template IDs 340 to 359. -->

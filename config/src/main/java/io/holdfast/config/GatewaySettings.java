@@ -12,6 +12,7 @@ import java.util.List;
  * @param sendingTimeTolerance how far SendingTime(52) may differ from the gateway's clock
  * @param slowReaderTimeout how long a broker's socket may accept nothing while output waits
  * @param regulatoryTags the tags that are kept with an order beside the default ones
+ * @param isolationTimeout how long a gateway that is cut off keeps its sessions without a leader, or zero for no limit
  */
 public record GatewaySettings(
         Duration logonTimeout,
@@ -19,7 +20,25 @@ public record GatewaySettings(
         int maxFailedLogonsPerMinute,
         Duration sendingTimeTolerance,
         Duration slowReaderTimeout,
-        List<Integer> regulatoryTags) {
+        List<Integer> regulatoryTags,
+        Duration isolationTimeout) {
     public static final GatewaySettings DEFAULT = new GatewaySettings(
-            Duration.ofSeconds(10), 4096, 600, Duration.ofSeconds(120), Duration.ofSeconds(10), List.of());
+            Duration.ofSeconds(10),
+            4096,
+            600,
+            Duration.ofSeconds(120),
+            Duration.ofSeconds(10),
+            List.of(),
+            Duration.ofSeconds(5));
+
+    public GatewaySettings withIsolationTimeout(Duration timeout) {
+        return new GatewaySettings(
+                logonTimeout,
+                maxPendingLogons,
+                maxFailedLogonsPerMinute,
+                sendingTimeTolerance,
+                slowReaderTimeout,
+                regulatoryTags,
+                timeout);
+    }
 }

@@ -39,6 +39,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.platform.tls.TlsNetwork;
+import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import org.agrona.DirectBuffer;
@@ -81,6 +82,7 @@ public final class GatewayNode implements Agent {
     private final HistoryReplicator historyReplicator;
     private final MembershipView membership;
     private final PeerLossReporter peerLinks;
+    private final IsolationDetector isolation;
     private @Nullable Runnable onShutdown;
     private long shutdownStartNs;
 
@@ -133,10 +135,11 @@ public final class GatewayNode implements Agent {
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
         copyLinks = new CopyLinks(environment, config, client, records, copySender, this::pollUnansweredInput);
+        isolation = new IsolationDetector(config, client, environment.getClock(), copyLinks);
         peerLinks = new PeerLossReporter(
-                copyLinks, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
-        membership = new MembershipView(
-                nodeId, config.getGatewaySet(), copyLinks::onMembershipChanged, environment::stopNode);
+                isolation, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
+        membership =
+                new MembershipView(nodeId, config.getGatewaySet(), this::onMembershipChanged, environment::stopNode);
         sessions = new SessionFactory(
                 settings, clock, client, records, copySender, fetches, directory, orderTable, bufferBudget, metrics);
         logons = new LogonService(
@@ -260,6 +263,8 @@ public final class GatewayNode implements Agent {
         fetches.doWork(nowNs);
         copyLinks.doWork(nowNs);
         peerLinks.sendDueReports(nowNs);
+        isolation.pollTimer(nowNs);
+        fixPort.updateIsolation(isolation.getCause(), nowNs);
         records.doWork(nowNs);
         transport.flushLinks();
         if (scheduler.hasWaitingSessions() || fetches.hasWaitingFetches()) {
@@ -277,6 +282,11 @@ public final class GatewayNode implements Agent {
         return tls == null ? environment.getNetwork() : new TlsNetwork(environment, tls.createContext(), false);
     }
 
+    private void onMembershipChanged(GatewaySet gateways) {
+        copyLinks.onMembershipChanged(gateways);
+        isolation.setGateways(gateways);
+    }
+
     private boolean pollUnansweredInput(int sessionId, boolean mustDisconnect) {
         ActiveSession session = directory.findActive(sessionId);
         return session != null && session.pollUnansweredInput(mustDisconnect);
@@ -285,6 +295,7 @@ public final class GatewayNode implements Agent {
     private void publishState(long nowNs) {
         metrics.updateWindow(nowNs);
         metrics.journalBypassed.setValue(records.isJournalBypassed() ? 1 : 0);
+        metrics.isolated.setValue(fixPort.getIsolationCause() == null ? 0 : 1);
         metrics.registry.setServing(!logons.isDraining());
         metrics.loggedOnSessions.setValue(scheduler.getConnectedCount());
         metrics.firmWorkRate.setValue(client.getFirmWorkRate());
@@ -295,7 +306,7 @@ public final class GatewayNode implements Agent {
         NodeState state = NodeState.NO_LEADER;
         if (client.getLeaderLink() != null) {
             boolean isCold = isWarmingUp && directory.getSessionCount() >= MIN_WARM_UP_SESSION_COUNT;
-            state = client.isReady() && !client.isLimitedToRecords() && !isCold
+            state = client.isReady() && !client.isLimitedToRecords() && !isCold && fixPort.getIsolationCause() == null
                     ? NodeState.READY
                     : NodeState.RECOVERING;
         }
@@ -335,6 +346,7 @@ public final class GatewayNode implements Agent {
             copyLinks.onLinkOpened(link);
             membership.onMatcherLinkOpened(link);
             peerLinks.onMatcherLinkOpened(link);
+            isolation.observeLink(link);
         }
 
         @Override

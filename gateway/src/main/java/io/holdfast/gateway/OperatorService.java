@@ -105,7 +105,11 @@ final class OperatorService implements LinkHandler {
                 .sessionCount(fixPort.countSessions())
                 .draining(Messages.toFlag(fixPort.isDraining()));
         metrics.encodeStatus(status);
-        byte[] note = logonObstacle.get().orElse("").getBytes(StandardCharsets.UTF_8);
+        byte[] note = Optional.ofNullable(fixPort.getIsolationCause())
+                .map(cause -> cause + ", so its FIX port is closed")
+                .or(logonObstacle)
+                .orElse("")
+                .getBytes(StandardCharsets.UTF_8);
         status.maxVersion(ClusterVersion.LATEST)
                 .activeVersion(0)
                 .durableIndex(0)

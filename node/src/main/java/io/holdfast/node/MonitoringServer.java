@@ -90,6 +90,10 @@ final class MonitoringServer implements AutoCloseable {
         registry.register(allocation);
     }
 
+    long getLastIterationNs() {
+        return lastIterationNs.getOpaque();
+    }
+
     void recordIteration(long nowNs) {
         long gapNs = nowNs - lastIterationNs.getOpaque();
         lastIterationNs.setOpaque(nowNs);

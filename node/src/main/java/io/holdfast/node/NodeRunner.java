@@ -78,6 +78,7 @@ final class NodeRunner {
             server.publishMetrics(node.metrics());
             placeThreads(config, nodeId, loop, node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
+            SystemdWatchdog.startNotifying(server::getLastIterationNs);
             exitCode.complete(runLoop(loop, node.agent(), server));
         } catch (UncheckedIOException e) {
             throw new CommandException(RestartPolicy.selectExitCode(e, Duration.ZERO), String.valueOf(e.getMessage()));

@@ -20,6 +20,7 @@ import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ import java.util.stream.IntStream;
 record ClusterPlan(
         ClusterConfig config, Simulator.Options machines, MatcherOptions matcherOptions, int maxInFlightCount) {
     static final Secret SECRET = new Secret("secret");
+
+    /** For a scenario whose broker must stay at a gateway that is cut off for longer than the default isolation timeout. */
+    static final GatewaySettings WITHOUT_ISOLATION = GatewaySettings.DEFAULT.withIsolationTimeout(Duration.ZERO);
 
     private static final String HOST = ClusterConfig.LOOPBACK_HOST;
     private static final String VENUE_COMP_ID = "VENUE";

@@ -5,7 +5,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
-import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -21,7 +20,7 @@ class CopyHolderScenarioTest {
     private static final String BUY = "|55=SYM0|54=1";
 
     private final ClusterPlan plan =
-            Scenarios.createPlan(ClusterPlan.createConfig(3, 4, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 4, MatcherSettings.DEFAULT, ClusterPlan.WITHOUT_ISOLATION)
                     .withDefinitions(
                             List.of(ClusterPlan.createSession(0), ClusterPlan.createSession(1)),
                             ClusterPlan.createInstruments(1)));

@@ -119,14 +119,16 @@ class GatewayLossScenarioTest {
 
     @Test
     void doesNotFireAfterEveryLinkWasDown() {
-        cluster.members.forEach(first ->
-                cluster.members.forEach(second -> venue.simulator.getNetwork().partition(first.node, second.node)));
-        venue.runForMs(10_000);
+        SessionVenue unisolated = new SessionVenue(
+                SessionVenue.Policy.CANCEL_ON_DISCONNECT, /* seed= */ 1, ClusterPlan.WITHOUT_ISOLATION);
+        unisolated.cluster.members.forEach(first -> unisolated.cluster.members.forEach(
+                second -> unisolated.simulator.getNetwork().partition(first.node, second.node)));
+        unisolated.runForMs(10_000);
 
-        venue.endFaults();
-        venue.runForMs(4000);
+        unisolated.endFaults();
+        unisolated.runForMs(4000);
 
-        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertThat(unisolated.requestOrdStatus()).isEqualTo("0");
     }
 
     @Test

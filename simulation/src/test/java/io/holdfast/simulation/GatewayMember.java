@@ -89,6 +89,15 @@ final class GatewayMember extends ClusterMember {
         return outageEndsNs.headMap(interval.endNs()).values().stream().anyMatch(endNs -> endNs >= interval.startNs());
     }
 
+    /** Tells whether it had been without a leader for its isolation timeout at some time of {@code interval}. */
+    boolean hasReachedIsolationTimeout(Interval interval) {
+        long timeoutNs = plan.config().gatewaySettings().isolationTimeout().toNanos();
+        return timeoutNs > 0
+                && outageEndsNs.headMap(interval.endNs() - timeoutNs, true).entrySet().stream()
+                        .anyMatch(outage ->
+                                outage.getValue() >= Math.max(interval.startNs(), outage.getKey() + timeoutNs));
+    }
+
     boolean hasRunWithoutDisk() {
         return !unwrittenData.isEmpty();
     }

@@ -5,7 +5,6 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -22,7 +21,7 @@ class HeldCopyScenarioTest {
     private static final String COPY_FILE = "held/gateway-0.v1";
 
     private final ClusterPlan plan =
-            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, ClusterPlan.WITHOUT_ISOLATION)
                     .withDefinitions(
                             List.of(ClusterPlan.createSession(0), ClusterPlan.createSession(1)),
                             ClusterPlan.createInstruments(1)));

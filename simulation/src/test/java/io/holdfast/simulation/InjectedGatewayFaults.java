@@ -99,7 +99,16 @@ record InjectedGatewayFaults(
                 || !gateway.faults
                         .listDrains(sessionName, toSimulatorTime(connection))
                         .isEmpty()
-                || mayHaveFault(end, faults);
+                || mayHaveFault(end, faults)
+                || mayBeIsolated(toSimulatorTime(end));
+    }
+
+    /** An outage alone isolates no gateway: it must also be cut off from a matcher, or miss the other gateway. */
+    private boolean mayBeIsolated(Interval end) {
+        return !otherGateway.equals(gateway)
+                && gateway.hasReachedIsolationTimeout(end)
+                && (otherGateway.faults.hasNodeFault(end)
+                        || streamPossibleHolders().anyMatch(peer -> gateway.faults.hasLinkFault(peer.faults, end)));
     }
 
     /** Returns {@code write}, and each later interval before {@code endNs} in which the gateway could send its copies. */

@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
-import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.SessionLimits;
@@ -54,7 +53,7 @@ final class LimitedVenue {
                         SelfTradePolicy.ALLOW,
                         limits))
                 .toList();
-        plan = Scenarios.createPlan(ClusterPlan.createConfig(3, 2, settings, GatewaySettings.DEFAULT)
+        plan = Scenarios.createPlan(ClusterPlan.createConfig(3, 2, settings, ClusterPlan.WITHOUT_ISOLATION)
                 .withDefinitions(sessions, ClusterPlan.createInstruments(2)));
         simulator = new Simulator(1, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));

@@ -69,7 +69,7 @@ class OverdueCancelScenarioTest {
     }
 
     private void startOutage(SessionVenue.Policy policy, boolean areMatchersPaused) {
-        venue = new SessionVenue(policy, seed);
+        venue = new SessionVenue(policy, seed, ClusterPlan.WITHOUT_ISOLATION);
         venue.getSeller().logOn(true);
         venue.runForMs(100);
         for (MatcherMember matcher : venue.cluster.matchers) {

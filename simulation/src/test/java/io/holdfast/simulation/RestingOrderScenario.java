@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
@@ -16,7 +15,7 @@ abstract class RestingOrderScenario {
     static final String OPEN_STATE = "37=1|14=30|151=170";
 
     private final ClusterPlan plan =
-            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+            Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, ClusterPlan.WITHOUT_ISOLATION)
                     .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
     final Simulator simulator = new Simulator(1, plan.machines());
     final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));

@@ -77,7 +77,8 @@ final class SeedPlanner {
                 defaults.maxFailedLogonsPerMinute(),
                 defaults.sendingTimeTolerance(),
                 Draws.drawValue(random, List.of(Duration.ofSeconds(1), defaults.slowReaderTimeout())),
-                List.of());
+                List.of(),
+                defaults.isolationTimeout());
         ClusterConfig config = ClusterPlan.createConfig(
                         Draws.drawValue(random, MATCHER_COUNTS),
                         Draws.drawValue(random, delaysCopies ? List.of(2, 2, 3) : List.of(1, 2, 2, 3)),

@@ -514,7 +514,7 @@ class SequenceRepairScenarioTest {
 
     @Test
     void numbersATakeoverAboveAnOutageOfWhichTheBrokersStandbyKnowsNothing() {
-        SessionVenue venue = new SessionVenue(Policy.NONE);
+        SessionVenue venue = new SessionVenue(Policy.NONE, /* seed= */ 1, ClusterPlan.WITHOUT_ISOLATION);
         cutOffPrimary(venue);
         for (int count = 1; count <= 3000; count++) {
             venue.broker.sendMessage("H", "11=Q" + count + "|55=SYM0|54=1");

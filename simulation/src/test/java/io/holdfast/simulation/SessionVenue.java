@@ -52,6 +52,14 @@ final class SessionVenue {
     }
 
     SessionVenue(Policy policy, long seed, int clusterVersion) {
+        this(policy, seed, clusterVersion, GatewaySettings.DEFAULT);
+    }
+
+    SessionVenue(Policy policy, long seed, GatewaySettings settings) {
+        this(policy, seed, ClusterVersion.LATEST, settings);
+    }
+
+    private SessionVenue(Policy policy, long seed, int clusterVersion, GatewaySettings settings) {
         boolean cancelsOnDisconnect = policy == Policy.CANCEL_ON_DISCONNECT;
         definition = ClusterPlan.createSession(
                 0,
@@ -61,7 +69,7 @@ final class SessionVenue {
                 policy == Policy.SCHEDULED_RESET,
                 SelfTradePolicy.ALLOW,
                 SessionLimits.NONE);
-        plan = Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+        plan = Scenarios.createPlan(ClusterPlan.createConfig(3, 2, MatcherSettings.DEFAULT, settings)
                 .withDefinitions(List.of(definition, ClusterPlan.createSession(1)), ClusterPlan.createInstruments(1)));
         simulator = new Simulator(seed, plan.machines());
         cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));

@@ -51,7 +51,7 @@ final class SiteVenue {
     }
 
     void logOn(boolean isAtBackup) {
-        broker.tryLogOn(isAtBackup, broker.getNextSeqNum(), "141=N");
+        broker.tryLogOn(isAtBackup, 1, "141=Y");
         waitForMessage("35=A");
     }
 

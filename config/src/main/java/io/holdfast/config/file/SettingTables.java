@@ -49,6 +49,7 @@ final class SettingTables {
                         "max_failed_logons_per_minute",
                         "sending_time_tolerance_ms",
                         "slow_reader_timeout_ms",
+                        "isolation_timeout_ms",
                         "regulatory_tags"));
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         return new GatewaySettings(
@@ -57,7 +58,12 @@ final class SettingTables {
                 table.getInt("max_failed_logons_per_minute", 1, defaults.maxFailedLogonsPerMinute()),
                 getTimeout(table, "sending_time_tolerance_ms", defaults.sendingTimeTolerance()),
                 getTimeout(table, "slow_reader_timeout_ms", defaults.slowReaderTimeout()),
-                readRegulatoryTags(table));
+                readRegulatoryTags(table),
+                Duration.ofMillis(table.getLong(
+                        "isolation_timeout_ms",
+                        0,
+                        MAX_TIMEOUT_MS,
+                        defaults.isolationTimeout().toMillis())));
     }
 
     private static List<Integer> readRegulatoryTags(Fields table) {

@@ -23,6 +23,8 @@ public final class GatewayMetrics {
             registry.addGauge("gateway_uncommitted_record_bytes", "Sequence records that are not yet committed.");
     public final Metrics.Gauge journalBypassed =
             registry.addGauge("gateway_journal_bypassed", "1 while the journal's disk is full or failing.");
+    public final Metrics.Gauge isolated =
+            registry.addGauge("gateway_isolated", "1 while the FIX port is closed because the gateway is cut off.");
     public final Metrics.Gauge firmWorkRate =
             registry.addGauge("gateway_session_work_rate", "Reports per second that the leader grants to one firm.");
     public final Metrics.Gauge bufferBytes =

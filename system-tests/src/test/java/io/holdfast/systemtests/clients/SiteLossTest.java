@@ -1,0 +1,77 @@
+package io.holdfast.systemtests.clients;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatCancel;
+import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.MatcherConfig;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Stock QuickFIX/J has its primary address at site a, which is cut off. */
+class SiteLossTest {
+    private static final NodeId PRIMARY = NodeId.ofGateway(0);
+    private static final List<NodeId> LOST_MATCHERS = List.of(NodeId.ofMatcher(0), NodeId.ofMatcher(1));
+
+    @AutoClose
+    private final TestCluster cluster = TestCluster.startWithSites();
+
+    private final LocalCluster nodes = cluster.getNodes();
+    private final String symbol = cluster.allocateSymbol();
+
+    @Test
+    void quickFixJavaTradesAtTheOtherSite() throws Exception {
+        assertThat(runCommand(cluster, "status", "--json")
+                        .parseJsonLines()
+                        .getFirst()
+                        .findValuesAsText("site"))
+                .containsExactly("a", "a", "b", "b", "c", "a", "b");
+        waitUntil(
+                "site a can be stopped",
+                () -> runCommand(cluster, "can-stop", "a").exitCode() == 0);
+        TestSession session = cluster.addSession();
+        InetSocketAddress backup = cluster.getFixAddress(1);
+        try (StockEngine engine = new QuickFixJavaEngine(
+                session,
+                cluster.getFixAddress(0),
+                "SocketConnectHost1=" + backup.getHostString() + "\nSocketConnectPort1=" + backup.getPort())) {
+            engine.waitUntilLoggedOn(1);
+            engine.expectResponse(formatBuy("A", symbol, 100, "5"), "150=0");
+            waitUntil("the watermark", () -> cluster.findSession(session).backlogCount() == 0);
+
+            cutOffSite();
+            engine.waitUntilLoggedOn(2);
+            assertThat(engine.listSessionMessages())
+                    .anyMatch(message -> message.hasFields("35=5")
+                            && String.valueOf(message.getValue(58)).contains("isolated"));
+            engine.expectResponse(formatCancel("A2", "A", symbol), "150=4|41=A");
+            assertThat(nodes.getStatus().getNode(PRIMARY).note()).startsWith("isolated");
+            runCommand(cluster, "can-stop", "b").assertExitCode(CommandException.REFUSED);
+        }
+    }
+
+    /** The gateway dials a paused matcher instead of those of the other sites. */
+    private void cutOffSite() {
+        LOST_MATCHERS.forEach(nodes::pauseNode);
+        MatcherConfig paused = nodes.getConfig().matchers().getFirst();
+        for (int index = LOST_MATCHERS.size();
+                index < nodes.getConfig().matchers().size();
+                index++) {
+            nodes.getClient()
+                    .sendCommand(
+                            PRIMARY,
+                            Requests.createSetMatcherAddress(index, paused.host(), paused.port()),
+                            "the change of address");
+        }
+    }
+}
