@@ -21,6 +21,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been {{ $labels.state }} for two minutes."}
+      - alert: HoldfastSiteUnreachable
+        expr: holdfast_unreachable_sites > 0 and on(instance) holdfast_node_state{state="leader"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The leader reaches no node of a site, which holdfast status names. If it is gone, run holdfast retire-site before any other node restarts."}
       - alert: HoldfastGatewayIsolated
         expr: holdfast_gateway_isolated == 1
         labels: {severity: critical}

@@ -12,6 +12,7 @@ import io.holdfast.cli.admin.MembershipCommands;
 import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.ReplaceMatcherCommand;
+import io.holdfast.cli.admin.RetireSiteCommand;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
@@ -91,6 +92,7 @@ public final class HoldfastCommand {
             LearnerCommands.AddLearner.class,
             LearnerCommands.RemoveLearner.class,
             ReplaceMatcherCommand.class,
+            RetireSiteCommand.class,
             NodeAdminCommands.Snapshot.class,
             NodeAdminCommands.ConfirmDisks.class,
             NodeAdminCommands.ForceRecovery.class);

@@ -3,6 +3,7 @@ package io.holdfast.config;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Generations;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.protocol.ClusterVersion;
@@ -158,6 +159,15 @@ public record ClusterConfig(
                 newInstruments,
                 newControls,
                 newMaxClusterVersion);
+    }
+
+    public Membership getMembership() {
+        return new Membership(matchers.size(), getGenerations().findRetiredSet());
+    }
+
+    /** A retired matcher stays in {@link #listNodes}, because a replacement can take its ID. */
+    public boolean isRetiredMatcher(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER && matchers.get(node.index()).isRetired();
     }
 
     public Sites createSites() {

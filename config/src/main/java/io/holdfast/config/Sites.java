@@ -25,7 +25,7 @@ public final class Sites {
     private final NavigableMap<String, List<NodeId>> nodesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     Sites(ClusterConfig config) {
-        membership = new Membership(config.matchers().size());
+        membership = config.getMembership();
         for (NodeId node : config.listNodes()) {
             String name = switch (node.kind()) {
                 case MATCHER -> config.matchers().get(node.index()).site();
@@ -34,7 +34,10 @@ public final class Sites {
             };
             if (name != null) {
                 namesByNode.put(node, name);
-                nodesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(node);
+                List<NodeId> nodes = nodesByName.computeIfAbsent(name, _ -> new ArrayList<>());
+                if (!config.isRetiredMatcher(node)) {
+                    nodes.add(node);
+                }
             }
         }
     }
@@ -63,9 +66,20 @@ public final class Sites {
         return namesByNode.get(node);
     }
 
-    /** Returns the nodes of the site {@code name} in the order of {@link ClusterConfig#listNodes}, or none for an unknown name. */
+    /** Returns the nodes of the site {@code name} that are not retired, in the order of {@link ClusterConfig#listNodes}. */
     public List<NodeId> listNodes(String name) {
         return List.copyOf(nodesByName.getOrDefault(name, List.of()));
+    }
+
+    /** Like {@link #listNodes}, without the learners, for which nothing waits. */
+    public List<NodeId> listTradingNodes(String name) {
+        return listNodes(name).stream()
+                .filter(node -> node.kind() != NodeId.Kind.LEARNER)
+                .toList();
+    }
+
+    public boolean hasName(String name) {
+        return nodesByName.containsKey(name);
     }
 
     public boolean areAtSameSite(NodeId node, NodeId other) {

@@ -18,10 +18,9 @@ public final class NodeNames {
         return findNode(config.listNodes(kind), name);
     }
 
-    /** Returns the nodes of the site {@code name}. */
+    /** Returns the matchers and gateways of the site {@code name}. */
     public static List<NodeId> parseSite(Sites sites, String name) {
-        List<NodeId> nodes = sites.listNodes(name);
-        if (nodes.isEmpty()) {
+        if (!sites.hasName(name)) {
             throw new CommandException(
                     CommandException.INVALID_INPUT,
                     "the site '" + name + "' is not "
@@ -29,7 +28,7 @@ public final class NodeNames {
                                     ? "in cluster.toml"
                                     : "one of " + String.join(", ", sites.listNames())));
         }
-        return nodes;
+        return sites.listTradingNodes(name);
     }
 
     private static NodeId findNode(List<NodeId> nodes, String name) {

@@ -134,7 +134,9 @@ public final class GatewayNode implements Agent {
                 new HeldReserve(environment, records, reserveBytes),
                 environment.getRandom().nextLong(),
                 environment.getClock().getNanoTime());
-        copyLinks = new CopyLinks(environment, config, client, records, copySender, this::pollUnansweredInput);
+        ClusterBinding binding = new ClusterBinding(environment, dataDirectory, nodeId);
+        copyLinks = new CopyLinks(
+                environment, config, binding::getRetiredSet, client, records, copySender, this::pollUnansweredInput);
         isolation = new IsolationDetector(config, client, environment.getClock(), copyLinks);
         peerLinks = new PeerLossReporter(
                 isolation, environment.getClock(), config.matcherSettings().gatewayLostTimeout());
@@ -156,7 +158,7 @@ public final class GatewayNode implements Agent {
         scheduler = logons.getScheduler();
         router = new MatcherMessageRouter(clock, directory, fetches, logons, sessions.getPreloader());
         ClusterCredentials credentials = config.createCredentials(nodeId);
-        ClusterBinding binding = new ClusterBinding(environment, dataDirectory, nodeId);
+
         transport = new LinkTransport(
                 environment,
                 nodeId,

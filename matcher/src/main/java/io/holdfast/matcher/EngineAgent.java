@@ -48,6 +48,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -85,6 +86,7 @@ final class EngineAgent implements Agent {
     private final GatewayOutageRecorder gatewayOutages;
     private final HistoryReplicator historyReplicator;
     private final MembershipPublisher membership;
+    private final SiteMonitor siteMonitor;
     private final EngineMetrics engineMetrics;
     private final BudgetMonitor budgetMonitor;
     private long lastLeaderTerm = -1;
@@ -116,7 +118,10 @@ final class EngineAgent implements Agent {
         inputPollTime = connections.inputPollTime();
         int matcherCount = config.matchers().size();
         int gatewayCount = config.gateways().size();
-        PeerVersions peerVersions = new PeerVersions(config);
+        IntSupplier retiredSet = connections.binding()::getRetiredSet;
+        PeerVersions peerVersions = new PeerVersions(config, index, retiredSet);
+        siteMonitor = new SiteMonitor(
+                config.createSites(), nodeId, peerVersions::isLinked, connections.knownGateways(), retiredSet, metrics);
         engine = new Engine(
                 environment,
                 options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
@@ -142,6 +147,7 @@ final class EngineAgent implements Agent {
                 engine,
                 index,
                 matcherCount,
+                retiredSet,
                 config.matcherSettings().storage().stopsOnLostReport(),
                 reason -> memberBridge.executeAfterFlush(() -> environment.stopNode(reason)));
         checksumGuard = new ChecksumGuard(index, matcherCount, replica, environment::stopNode);
@@ -157,7 +163,7 @@ final class EngineAgent implements Agent {
                         ? peerVersions.getCommonVersion()
                         : peerVersions.getLinkedVersion(),
                 () -> log.getStatus().agreedTimeNs());
-        archive = new ArchiveService(config, index, environment, engine, replica);
+        archive = new ArchiveService(config, index, retiredSet, environment, engine, replica);
         leaderTasks.addArchiveTask(archive::getMajorityDayCount, archive::findDate, proposer);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
@@ -292,6 +298,7 @@ final class EngineAgent implements Agent {
         operators.sendResults();
         heldCopies.doWork(nowNs);
         checksumGuard.pollTimer(nowNs);
+        siteMonitor.pollTimer(nowNs);
         engineMetrics.pollTimer(nowNs);
         clientBridge.flushLinks();
         memberBridge.flushLinks();

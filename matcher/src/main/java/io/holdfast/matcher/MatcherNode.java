@@ -176,7 +176,7 @@ public final class MatcherNode implements Agent {
         return workCount;
     }
 
-    private static RaftConfig createLogConfig(
+    private RaftConfig createLogConfig(
             ClusterConfig config, NodeId nodeId, DataDirectory.Origin origin, MatcherOptions options) {
         return new RaftConfig(
                 nodeId.index(),
@@ -186,7 +186,8 @@ public final class MatcherNode implements Agent {
                 RaftConfig.Timing.ofMinTimeout(
                         config.matcherSettings().minFailureTimeout().toNanos()),
                 options.logSizes(),
-                config.createSites().getPreferredLeaderSet());
+                config.createSites().getPreferredLeaderSet(),
+                binding::getRetiredSet);
     }
 
     private ChildLoop createLoop(String name, MatcherOptions options) {

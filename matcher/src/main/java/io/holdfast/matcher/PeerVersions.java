@@ -1,6 +1,7 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
@@ -9,26 +10,39 @@ import io.holdfast.protocol.GatewaySet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 
 /** Tracks the cluster versions that the other matchers and the gateways have announced on their open links. */
 final class PeerVersions {
     private final Map<NodeId, Integer> maxVersions = new HashMap<>();
-    private final int matcherCount;
+    private final Membership membership;
+    private final int selfSet;
+    private final IntSupplier retiredSet;
     private final int ownMaxVersion;
     private GatewaySet gateways;
 
-    private int commonVersion = ClusterVersion.MIN_SERVED;
+    private int linkedVersion;
+    private int unlinkedMatcherSet;
+    private boolean areGatewaysLinked;
 
-    PeerVersions(ClusterConfig config) {
-        matcherCount = config.matchers().size();
+    PeerVersions(ClusterConfig config, int selfIndex, IntSupplier retiredSet) {
+        this.retiredSet = retiredSet;
+        membership = new Membership(config.matchers().size());
+        selfSet = Membership.toSet(selfIndex);
         gateways = config.getGatewaySet();
         ownMaxVersion = config.maxClusterVersion();
     }
 
-    /** Returns the highest version that every node supports. An absent node may return with any that can link. */
+    /** Returns the highest version that every node supports. An absent node that is not retired may return with any that can link. */
     int getCommonVersion() {
-        return commonVersion;
+        return areGatewaysLinked && (unlinkedMatcherSet & ~retiredSet.getAsInt()) == 0
+                ? linkedVersion
+                : ClusterVersion.MIN_SERVED;
+    }
+
+    boolean isLinked(NodeId peer) {
+        return maxVersions.containsKey(peer);
     }
 
     /** Returns the highest version that this node and every linked one support. */
@@ -75,11 +89,8 @@ final class PeerVersions {
     }
 
     private void updateCommonVersion() {
-        long linkedMatcherCount = maxVersions.keySet().stream()
-                .filter(peer -> peer.kind() == NodeId.Kind.MATCHER)
-                .count();
-        boolean areAllLinked = linkedMatcherCount == matcherCount - 1
-                && gateways.streamMembers().allMatch(id -> maxVersions.containsKey(NodeId.ofGateway(id)));
-        commonVersion = areAllLinked ? getLinkedVersion() : ClusterVersion.MIN_SERVED;
+        unlinkedMatcherSet = membership.getComplement(Membership.toSet(maxVersions.keySet()) | selfSet);
+        areGatewaysLinked = gateways.streamMembers().mapToObj(NodeId::ofGateway).allMatch(this::isLinked);
+        linkedVersion = getLinkedVersion();
     }
 }

@@ -71,6 +71,10 @@ public final class DataDirectory {
      * @throws UnsupportedVersionException if a later release wrote it
      */
     public Origin open(Runnable migrateFormatted) {
+        if (nodeId.kind() == NodeId.Kind.MATCHER
+                && Generations.isRetirement(generations.getGeneration(nodeId.index()))) {
+            throw new DataDirectoryException(describeReplacement(nodeId, generations, generations));
+        }
         disk.dropPageCache();
         if (hasIdentity()) {
             Identity identity = readIdentity();
@@ -108,6 +112,10 @@ public final class DataDirectory {
 
     /** Tells an operator why {@code matcher}, which holds {@code own}, must not run. */
     public static String describeReplacement(NodeId matcher, Generations own, Generations latest) {
+        if (Generations.isRetirement(latest.getGeneration(matcher.index()))) {
+            return "`holdfast retire-site` has fenced this " + matcher
+                    + ". Leave it stopped, or run `holdfast replace-matcher` and start it on an empty data directory";
+        }
         return "`holdfast replace-matcher` has fenced this " + matcher + ": it has generation "
                 + own.getGeneration(matcher.index()) + ", and its replacement has "
                 + latest.getGeneration(matcher.index())

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
  * theirs by taking the maximum. See journal/decisions/fencing.md.
  *
  * @param matchers per matcher index, the generation of its latest replacement, or 0. A matcher's own element is that of its
- *     data directory.
+ *     data directory. An odd one belongs to no directory, and marks the matcher as retired.
  * @param recovery the generation of the latest forced recovery, or 0
  * @param survivedRecovery the latest forced recovery that has included this node. It is never merged from a peer.
  */
@@ -63,6 +63,27 @@ public record Generations(List<Long> matchers, long recovery, long survivedRecov
 
     public long getGeneration(int matcherIndex) {
         return matchers.get(matcherIndex);
+    }
+
+    /**
+     * A retired matcher is fenced, and a quorum of the others has since stored all that its disk can have helped to commit. So nothing
+     * needs to wait for it. See journal/decisions/sites.md.
+     */
+    public static boolean isRetirement(long generation) {
+        return generation % 2 != 0;
+    }
+
+    /** Returns the lowest generation from {@code minGeneration} that a replacement can have. The next one is a retirement. */
+    public static long roundToReplacement(long minGeneration) {
+        return minGeneration + minGeneration % 2;
+    }
+
+    /** Returns the member set of the retired matchers. */
+    public int findRetiredSet() {
+        return IntStream.range(0, MAX_MATCHER_COUNT)
+                .filter(index -> isRetirement(getGeneration(index)))
+                .map(Membership::toSet)
+                .sum();
     }
 
     public long findHighestValue() {

@@ -7,14 +7,20 @@ import java.util.stream.IntStream;
 /**
  * The members of a cluster, and the answer to every question about a quorum. A member set is an {@code int} in which
  * bit {@code n} stands for the member with index {@code n}.
+ *
+ * @param retiredSet the members that never return. They do not lower the quorum.
  */
-public record Membership(int memberCount) {
+public record Membership(int memberCount, int retiredSet) {
     private static final int MAX_MEMBER_COUNT = 7;
 
     public Membership {
         if (memberCount < 1 || memberCount > MAX_MEMBER_COUNT || memberCount % 2 == 0) {
             throw new IllegalArgumentException("memberCount is " + memberCount + ", not 1, 3, 5 or 7");
         }
+    }
+
+    public Membership(int memberCount) {
+        this(memberCount, /* retiredSet= */ 0);
     }
 
     /** Returns the set of {@code member} alone. */
@@ -42,9 +48,9 @@ public record Membership(int memberCount) {
         return index >= 0 && index < memberCount;
     }
 
-    /** Returns the members that are not in {@code memberSet}. */
+    /** Returns the members that are neither in {@code memberSet} nor retired. */
     public int getComplement(int memberSet) {
-        return (toSet(memberCount) - 1) & ~memberSet;
+        return (toSet(memberCount) - 1) & ~memberSet & ~retiredSet;
     }
 
     public boolean isQuorum(int memberSet) {

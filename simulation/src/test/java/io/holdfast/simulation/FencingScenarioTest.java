@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** The rules of fencing that the random replacements do not reach. */
 class FencingScenarioTest {
-    private static final Generations REPLACEMENT = Generations.ofMatcher(2, 1);
+    private static final Generations REPLACEMENT = Generations.ofMatcher(2, 2);
 
     private final SessionVenue venue = new SessionVenue(SessionVenue.Policy.NONE);
     private final List<MatcherMember> matchers = venue.cluster.matchers;
@@ -24,7 +24,7 @@ class FencingScenarioTest {
                 venue.simulator,
                 matchers.get((oldIndex + 1) % 3),
                 oldIndex,
-                Generations.ofMatcher(oldIndex, 1),
+                Generations.ofMatcher(oldIndex, 2),
                 () -> {});
         venue.simulator.getNetwork().partition(matchers.get((oldIndex + 1) % 3).node, matchers.get(oldIndex).node);
         venue.runForMs(3000);

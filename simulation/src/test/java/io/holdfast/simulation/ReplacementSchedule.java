@@ -1,7 +1,5 @@
 package io.holdfast.simulation;
 
-import io.holdfast.config.MatcherConfig;
-import io.holdfast.platform.Generations;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
 import java.util.ArrayList;
@@ -33,8 +31,8 @@ final class ReplacementSchedule {
     private final RandomGenerator random;
     private final NetworkFaults network;
     private final FaultInjector injector;
-    private final List<MatcherConfig> listedMatchers;
-    private final List<MatcherMember> oldMatchers = new ArrayList<>();
+    private final SimulatedFencing fencing;
+    private final List<MatcherMember> oldMatchers;
     private final List<ClusterMember> cutOffMembers = new ArrayList<>();
 
     ReplacementSchedule(Simulation simulation, RandomGenerator random) {
@@ -45,7 +43,8 @@ final class ReplacementSchedule {
         FaultTimeline timeline = new FaultTimeline(simulation, simulator.getNowNs() + UNTIL_HEALED_NS);
         network = new NetworkFaults(simulation, timeline, random);
         injector = new FaultInjector(simulation, timeline, List.of(), random);
-        listedMatchers = new ArrayList<>(simulation.plan.config().matchers());
+        fencing = new SimulatedFencing(simulator, cluster, member -> !cutOffMembers.contains(member));
+        oldMatchers = fencing.listOldMatchers();
     }
 
     static boolean isUsedBy(long seed, ClusterPlan plan) {
@@ -92,32 +91,14 @@ final class ReplacementSchedule {
     }
 
     private MatcherMember replaceMatcher(MatcherMember old) {
-        int index = old.id.index();
-        oldMatchers.add(old);
-        old.allowStop(StopCause.FENCED);
-        Generations generations = Generations.ofMatcher(index, oldMatchers.size());
-        raiseGenerations(index, generations, listReachable(cluster.matchers).subList(0, 1));
-        raiseGenerations(index, generations, listReachable(cluster.gateways));
-        raiseGenerations(index, generations, listReachable(cluster.matchers));
+        MatcherMember replacement = fencing.replaceMatcher(old);
         simulation.report.addCount("operation replace", 1);
         simulation.report.printTrace(() -> "OPERATION replace: " + old.id);
-        String host = listedMatchers.get(index).host();
-        listedMatchers.set(
-                index,
-                new MatcherConfig(host, host, 110 + oldMatchers.size(), 0, oldMatchers.size(), /* site= */ null));
-        MatcherMember replacement = cluster.replaceMatcher(old);
         network.partitionMember(replacement, cutOffMembers, UNTIL_HEALED_NS);
-        publishAddresses();
+        fencing.publishAddresses();
         replacement.startIfStopped();
         runForUpTo(2 * Durations.SECOND_NS);
         return replacement;
-    }
-
-    private void raiseGenerations(int matcherIndex, Generations generations, List<ClusterMember> targets) {
-        List<ClusterMember> pending = new ArrayList<>(targets);
-        targets.forEach(target -> SimulatedOperator.raiseGenerations(
-                simulator, target, matcherIndex, generations, () -> pending.remove(target)));
-        cluster.waitUntil("the generation is stored", pending::isEmpty);
     }
 
     /** The disk and its cluster.toml have forgotten every replacement, and it meets only the lost nodes. */
@@ -143,21 +124,11 @@ final class ReplacementSchedule {
         setPartition(List.of());
         cluster.repairAll();
         simulator.runFor(COMMAND_TIMEOUT_NS);
-        publishAddresses();
+        fencing.publishAddresses();
         cluster.waitUntil(
                 "every replaced process has stopped",
                 () -> oldMatchers.stream().noneMatch(old -> old.node.isRunning()));
         oldMatchers.forEach(ClusterMember::checkStopReason);
-    }
-
-    private void publishAddresses() {
-        for (ClusterMember member : listReachable(cluster.members)) {
-            member.setListedMatchers(listedMatchers);
-            for (MatcherMember old : oldMatchers) {
-                SimulatedOperator.setMatcherAddress(
-                        simulator, member, old.id.index(), listedMatchers.get(old.id.index()));
-            }
-        }
     }
 
     private void setPartition(List<? extends ClusterMember> side) {

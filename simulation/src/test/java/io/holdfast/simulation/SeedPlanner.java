@@ -57,11 +57,12 @@ final class SeedPlanner {
     private boolean variesLogons;
 
     /** {@code delaysCopies} selects what {@link LateCopySchedule} needs: time, a backup gateway and many gap fills. */
-    SeedPlanner(RandomGenerator random, boolean delaysCopies) {
+    SeedPlanner(RandomGenerator random, boolean delaysCopies, Duration minLoadDuration) {
         this.delaysCopies = delaysCopies;
         this.random = random;
-        loadDuration =
-                Duration.ofMillis(random.nextInt(delaysCopies ? 7000 : 1500, random.nextInt(3) == 0 ? 20_000 : 8000));
+        loadDuration = Duration.ofMillis(Math.max(
+                minLoadDuration.toMillis(),
+                random.nextInt(delaysCopies ? 7000 : 1500, random.nextInt(3) == 0 ? 20_000 : 8000)));
         closesDay = random.nextInt(8) == 0;
         reclaimsReports = !closesDay && random.nextInt(8) == 0;
     }

@@ -133,11 +133,16 @@ final class SimulatedOperator implements Agent, LinkHandler {
 
     /** {@code holdfast add-gateway} or {@code retire-gateway}. */
     static void setMembership(Simulator simulator, MatcherMember leader, GatewayMember gateway, boolean isRetired) {
+        setMembership(simulator, leader, gateway, isRetired, () -> {});
+    }
+
+    static void setMembership(
+            Simulator simulator, MatcherMember leader, GatewayMember gateway, boolean isRetired, Runnable onSuccess) {
         SetGatewayMembershipEncoder command = new SetGatewayMembershipEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .clientId(gateway.id.index())
                 .retired(Messages.toFlag(isRetired));
-        commitCommand(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()));
+        commitCommand(simulator, leader, new UnsafeBuffer(command.buffer(), 0, command.limit()), onSuccess);
     }
 
     /** {@code holdfast drain-gateway}. */

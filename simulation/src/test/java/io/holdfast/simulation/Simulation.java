@@ -16,6 +16,7 @@ import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -67,9 +68,13 @@ final class Simulation {
     /** Runs a cluster, a workload and a fault schedule that {@code seed} alone determines. */
     static Simulation runSeed(long seed, boolean printsTrace) {
         RandomGenerator random = new SplittableRandom(seed).split();
-        SeedPlanner planner = new SeedPlanner(random, LateCopySchedule.isUsedBy(seed));
+        SeedPlanner planner = new SeedPlanner(
+                random,
+                LateCopySchedule.isUsedBy(seed),
+                SiteSchedule.isUsedBy(seed) ? SiteSchedule.MIN_LOAD_DURATION : Duration.ZERO);
         ControlsSchedule controls = new ControlsSchedule(seed);
-        ClusterPlan venue = controls.addControls(planner.createClusterPlan(seed));
+        ClusterPlan drawnPlan = controls.addControls(planner.createClusterPlan(seed));
+        ClusterPlan venue = SiteSchedule.hasSites(seed) ? SiteSchedule.addSites(drawnPlan, random) : drawnPlan;
         ClusterPlan plan = SimulatedLearners.isUsedBy(seed) ? SimulatedLearners.addLearners(venue) : venue;
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
         GatewayOperations operations = new GatewayOperations(simulation);
@@ -82,6 +87,8 @@ final class Simulation {
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());
+            } else if (SiteSchedule.isUsedBy(seed)) {
+                new SiteSchedule(simulation, random).injectFaults();
             } else if (ReplacementSchedule.isUsedBy(seed, plan)) {
                 new ReplacementSchedule(simulation, random).injectFaults();
             } else if (LagSchedule.isUsedBy(seed, plan)) {

@@ -71,7 +71,7 @@ public final class ArchiveCommand {
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            Membership membership = new Membership(file.config().matchers().size());
+            Membership membership = file.config().getMembership();
             ClusterArchive archive = new ClusterArchive(client);
             List<ArchiveFile> files = archive.waitForFiles(days -> selectDays(days).stream()
                     .filter(day -> !(acceptsDataLoss && day.isLost(membership)))

@@ -73,7 +73,7 @@ public final class CanStopCommand extends AdminCommand {
         if (leader == null) {
             return Optional.of("there is no leader");
         }
-        Membership membership = new Membership(file.config().matchers().size());
+        Membership membership = file.config().getMembership();
         // The followers are compared with the leader's earlier status, which a healthy one has reached by now.
         Optional<String> obstacle = matcherSet == 0
                 ? Optional.empty()

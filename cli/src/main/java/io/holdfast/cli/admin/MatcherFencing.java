@@ -1,7 +1,9 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.control.operator.Requests.NodeRequest;
@@ -9,15 +11,22 @@ import io.holdfast.platform.Generations;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.GenerationFence;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Raises the {@link Generations} of the reachable nodes, so that data directories which an operator gives up never count again. */
 final class MatcherFencing {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A matcher's status repeats what its log said up to 5 ms earlier. */
+    private static final Duration MAX_STATUS_AGE = Duration.ofMillis(50);
+
     private final OperatorClient client;
     private final Membership membership;
     private final List<NodeId> reachableNodes;
@@ -50,9 +59,9 @@ final class MatcherFencing {
 
     /** The time makes the generations of concurrent commands differ, and exceed those that only lost disks knew. */
     long createGeneration() {
-        return Math.max(
+        return Generations.roundToReplacement(Math.max(
                 queryHighestValue(Generations::findHighestValue) + 1,
-                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
     }
 
     /** Returns once no quorum can include an earlier generation of the unreachable {@code matcher}, even beside a stale disk. */
@@ -83,6 +92,35 @@ final class MatcherFencing {
         }
     }
 
+    /** A matcher that only this command cannot reach may be one that the leader needs for its majority. */
+    NodeId findLeaderWithout(int matcherSet) {
+        return waitForLeader(
+                leader -> membership.isQuorum(leader.healthyMatcherSet() & ~matcherSet),
+                "has no healthy majority without " + Membership.formatSet(matcherSet));
+    }
+
+    /**
+     * Fences the unreachable {@code matchers} with {@code generation}, and then marks them as retired with the next one. In between, a quorum
+     * of the others stores all that is committed, which is the condition of {@link Generations#isRetirement}.
+     */
+    void retireMatchers(List<NodeId> matchers, long generation) {
+        int matcherSet = Membership.toSet(matchers);
+        findLeaderWithout(matcherSet);
+        // With an outdated cluster.toml, this command would not reach a replacement.
+        NodeId leader = waitForLeader(
+                sample -> (sample.healthyMatcherSet() & matcherSet) == 0,
+                "still replicates to one of " + Membership.formatSet(matcherSet));
+        matchers.forEach(matcher -> fenceMatcher(matcher, generation, leader));
+        Polling.sleepFor(MAX_STATUS_AGE);
+        if (!Polling.waitUntil(this::waitUntilQuorumHasCommits, CATCH_UP_TIMEOUT)) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "fenced " + Membership.formatSet(matcherSet)
+                            + ", but no majority has caught up; repeat the command");
+        }
+        matchers.forEach(matcher -> fenceMatcher(matcher, generation + 1, leader));
+    }
+
     /** Fences the data directory of every unreachable matcher. A minority cannot serve, and so gives up no directory. */
     void fenceAbsentMatchers() {
         int reachableSet = Membership.toSet(reachableNodes);
@@ -97,6 +135,32 @@ final class MatcherFencing {
                             client, streamNodes(NodeId.Kind.MATCHER).toList(), Requests.createRaiseGenerations(0, step))
                     .checkFailures();
         }
+    }
+
+    private NodeId waitForLeader(Predicate<NodeStatus> condition, String failure) {
+        NodeStatus leader = Polling.pollUntil(client::queryLeader, condition, CATCH_UP_TIMEOUT);
+        if (!condition.test(leader)) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    leader.node() + " " + failure + "; see 'holdfast status'. Nothing was changed");
+        }
+        return leader.node();
+    }
+
+    private boolean waitUntilQuorumHasCommits() {
+        NodeStatus leader = client.queryLeader();
+        return Polling.waitUntil(() -> hasQuorumCommits(leader), Duration.ofSeconds(1));
+    }
+
+    /** A quorum that is still in the term of {@code leader} also proves that no later leader has committed more. */
+    private boolean hasQuorumCommits(NodeStatus leader) {
+        return membership.isQuorum(Membership.toSet(streamNodes(NodeId.Kind.MATCHER)
+                .map(client::queryNode)
+                .filter(matcher -> matcher.isServing()
+                        && matcher.term() == leader.term()
+                        && Math.min(matcher.commitIndex(), matcher.durableIndex()) >= leader.commitIndex())
+                .map(NodeStatus::node)
+                .toList()));
     }
 
     private boolean isFenceDurable(List<NodeId> holders) {

@@ -1,9 +1,6 @@
 package io.holdfast.cli.admin;
 
-import io.holdfast.config.BrokerEntry;
-import io.holdfast.config.GatewayBackups;
 import io.holdfast.config.GatewayConfig;
-import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.CredentialsFile;
 import io.holdfast.config.file.KeyFiles;
@@ -12,10 +9,8 @@ import io.holdfast.control.NodeNames;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
-import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Credential;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -109,12 +104,7 @@ public final class MembershipCommands {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             NodeId gateway = NodeNames.parseNode(file.config(), NodeId.Kind.GATEWAY, gatewayName);
-            List<Credential> credentials = file.keyFiles().readCredentials();
-            List<BrokerEntry> brokers = FileStatus.isPresent(file.getBrokersPath()) ? file.readBrokers() : List.of();
-            if (file.config().getGatewaySet().countMembers() == 1) {
-                throw new CommandException(
-                        CommandException.REFUSED, gateway + " is the last gateway; add another first");
-            }
+            GatewayRetirement retirement = new GatewayRetirement(file, List.of(gateway));
             if (client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT)
                             .getNode(gateway)
                             .state()
@@ -122,61 +112,16 @@ public final class MembershipCommands {
                 throw new CommandException(
                         CommandException.REFUSED, gateway + " is still running; drain and stop it first");
             }
-            GatewayConfig retired =
-                    file.config().gateways().get(gateway.index()).toRetired();
-            List<String> changedNames = new ArrayList<>();
-            file.retireGateway(gateway.index(), () -> {
-                commitMembership(client, gateway, retired);
-                if (!credentials.isEmpty()) {
-                    file.keyFiles()
-                            .writeCredentials(credentials.stream()
-                                    .filter(credential -> !credential.name().equals(gateway.toString()))
-                                    .toList());
-                }
-                changedNames.addAll(reassignBrokers(file, brokers, gateway));
-            });
+            file.retireNodes(List.of(gateway), /* generation= */ 0, () -> retirement.commitRetirement(client));
             output.printResult(
-                    "Retired " + gateway + ". Copy " + file.path()
-                            + (credentials.isEmpty()
-                                    ? ""
-                                    : " and " + file.keyFiles().credentialsPath()) + " to every host."
-                            + (changedNames.isEmpty()
-                                    ? ""
-                                    : " Send these brokers their new rows of " + file.getBrokersPath() + ": "
-                                            + String.join(", ", changedNames)),
-                    new Row().addValue("node", gateway.toString()).addValue("changed_sessions", changedNames));
-        }
-
-        /** A session of the retired gateway gets its backup as its primary, and one that it backed up gets the next gateway. */
-        private static List<String> reassignBrokers(ClusterFile file, List<BrokerEntry> brokers, NodeId retired) {
-            List<GatewayConfig> gateways = new ArrayList<>(file.config().gateways());
-            GatewayConfig address = gateways.get(retired.index());
-            gateways.set(retired.index(), address.toRetired());
-            List<String> changedNames = new ArrayList<>();
-            List<BrokerEntry> newBrokers = new ArrayList<>();
-            for (BrokerEntry broker : brokers) {
-                boolean isPrimary = broker.gateway().equalsIgnoreCase(retired.toString());
-                if (isPrimary || address.hasFixAddress(broker.backupHost(), broker.backupPort())) {
-                    changedNames.add(broker.senderCompId());
-                    newBrokers.add(broker.withPrimary(
-                            gateways,
-                            isPrimary
-                                    ? broker.findBackupIndex(gateways)
-                                            .orElse(new GatewayBackups(gateways).findBackup(retired.index()))
-                                    : NodeNames.parseNode(file.config(), broker.gateway())
-                                            .index()));
-                } else {
-                    newBrokers.add(broker);
-                }
-            }
-            if (!changedNames.isEmpty()) {
-                BrokersFile.writeBrokers(file.getBrokersPath(), newBrokers);
-            }
-            return changedNames;
+                    "Retired " + gateway + ". " + retirement.describeNextSteps(),
+                    new Row()
+                            .addValue("node", gateway.toString())
+                            .addValue("changed_sessions", retirement.listChangedSessions()));
         }
     }
 
-    private static void commitMembership(OperatorClient client, NodeId gateway, GatewayConfig addresses) {
+    static void commitMembership(OperatorClient client, NodeId gateway, GatewayConfig addresses) {
         String description = (addresses.isRetired() ? "retiring " : "adding ") + gateway;
         client.commitCommand(Requests.encodeSetGatewayMembership(gateway.index(), addresses), description);
     }

@@ -81,7 +81,9 @@ public final class NodeAdminCommands {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             List<NodeId> matchers = matcherName == null
-                    ? file.config().listNodes(NodeId.Kind.MATCHER)
+                    ? file.config().listNodes(NodeId.Kind.MATCHER).stream()
+                            .filter(node -> !file.config().isRetiredMatcher(node))
+                            .toList()
                     : List.of(parseMatcher(file, matcherName));
             Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createTakeSnapshot());
             output.printResult("Started a snapshot on " + broadcast.describeNodes() + ".", broadcast.toRow());
@@ -139,7 +141,7 @@ public final class NodeAdminCommands {
             }
             ClusterStatus status = queryLeaderlessCluster(client);
             List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
-            Membership membership = new Membership(file.config().matchers().size());
+            Membership membership = file.config().getMembership();
             new MatcherFencing(client, membership, status).fenceAbsentMatchers();
             Broadcast broadcast = forceMatchers(client, matchers, status);
             boolean isMajorityForced = membership.isQuorum(Membership.toSet(broadcast.confirmedNodes()));

@@ -4,19 +4,15 @@ import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
-import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
-import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +23,6 @@ import picocli.CommandLine.Parameters;
         name = "replace-matcher",
         description = "Fence a matcher's process and disk for good, and give its ID to a new host.")
 public final class ReplaceMatcherCommand extends AdminCommand {
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
 
     @Parameters(paramLabel = "MATCHER", description = "For example matcher-2. It must be stopped or unreachable.")
     private String matcherName = "";
@@ -47,7 +42,7 @@ public final class ReplaceMatcherCommand extends AdminCommand {
     void runCommand(ClusterFile file, OperatorClient client) {
         NodeId matcher = NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, matcherName);
         requireResolvableHost();
-        Membership membership = new Membership(file.config().matchers().size());
+        Membership membership = file.config().getMembership();
         ClusterStatus status = client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT);
         MatcherFencing fencing = new MatcherFencing(client, membership, status);
         MatcherConfig current = file.config().matchers().get(matcher.index());
@@ -63,7 +58,7 @@ public final class ReplaceMatcherCommand extends AdminCommand {
         long generation = runningGeneration.orElseGet(fencing::createGeneration);
         Broadcast broadcast = file.replaceMatcher(matcher.index(), host, site.findName(), generation, () -> {
             if (runningGeneration.isEmpty()) {
-                fencing.fenceMatcher(matcher, generation, findLeaderWithout(client, membership, matcher));
+                fencing.fenceMatcher(matcher, generation, fencing.findLeaderWithout(Membership.toSet(matcher.index())));
             }
             Broadcast result = Broadcast.sendToNodes(
                     client, otherNodes, Requests.createSetMatcherAddress(matcher.index(), host, current.port()));
@@ -71,7 +66,9 @@ public final class ReplaceMatcherCommand extends AdminCommand {
             return result;
         });
         List<String> absentNames = status.nodes().stream()
-                .filter(node -> node.state() == null && !node.node().equals(matcher))
+                .filter(node -> node.state() == null
+                        && !node.node().equals(matcher)
+                        && !file.config().isRetiredMatcher(node.node()))
                 .map(node -> node.node().toString())
                 .toList();
         output.printResult(
@@ -90,20 +87,6 @@ public final class ReplaceMatcherCommand extends AdminCommand {
                         .addValue("host", host)
                         .addValue("generation", generation)
                         .addValue("unreachable", absentNames));
-    }
-
-    /** A matcher that only this command cannot reach may be one that the leader needs for its majority. */
-    private static NodeId findLeaderWithout(OperatorClient client, Membership membership, NodeId matcher) {
-        Predicate<NodeStatus> hasMajority =
-                leader -> membership.isQuorum(leader.healthyMatcherSet() & ~Membership.toSet(matcher.index()));
-        NodeStatus leader = Polling.pollUntil(client::queryLeader, hasMajority, CATCH_UP_TIMEOUT);
-        if (!hasMajority.test(leader)) {
-            throw new CommandException(
-                    CommandException.REFUSED,
-                    leader.node() + " has no healthy majority without " + matcher
-                            + "; see 'holdfast status'. Nothing was changed");
-        }
-        return leader.node();
     }
 
     private void requireResolvableHost() {

@@ -7,10 +7,13 @@ import io.holdfast.control.Output;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.platform.NodeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive status samples into output. The order rate needs more than one sample. */
@@ -77,7 +80,21 @@ final class StatusView {
     }
 
     private List<String> listWarnings() {
-        return sites.findMajorityWarning().stream().toList();
+        return Stream.concat(
+                        sites.findMajorityWarning().stream(),
+                        sites.listNames().stream()
+                                .filter(this::canBeRetired)
+                                .map(site -> "Site " + site
+                                        + " is unreachable. If it is gone, run `holdfast retire-site " + site
+                                        + "` now: until then, the restart of another matcher may stop the venue."))
+                .toList();
+    }
+
+    private boolean canBeRetired(String site) {
+        List<NodeId> nodes = sites.listTradingNodes(site);
+        return status.findLeader().isPresent()
+                && !nodes.isEmpty()
+                && Collections.disjoint(nodes, status.listReachableNodes());
     }
 
     private static String formatSection(String title, List<Row> rows) {

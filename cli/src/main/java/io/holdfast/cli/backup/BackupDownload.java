@@ -79,7 +79,7 @@ final class BackupDownload {
             verifyExtent(snapshot, extent, directory);
             checksumsByPath.put(extent.path(), Objects.requireNonNull(checksums.get(extent)));
         }
-        Membership membership = new Membership(config.matchers().size());
+        Membership membership = config.getMembership();
         List<ArchiveFile> files =
                 archive.waitForFiles(days -> selectDays(earlierDays, days, snapshot.timestampNs()).stream()
                         .filter(day -> !day.isLost(membership))

@@ -185,13 +185,20 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
                 commit);
     }
 
-    /** Marks a gateway as retired, if the result is valid and {@code commit} then returns. */
-    public void retireGateway(int gatewayIndex, Runnable commit) {
+    /** Marks gateways as retired, and matchers with {@code generation}, if the result is valid and {@code commit} then returns. */
+    public void retireNodes(List<NodeId> nodes, long generation, Runnable commit) {
         TomlDocument document = new TomlDocument(path);
-        writeAfterCommit(
-                document.setLiteral(
-                        new NodeTables(document).listGatewayTables().get(gatewayIndex), "retired", "true", "id"),
-                commit);
+        for (NodeId node : nodes) {
+            NodeTables tables = new NodeTables(document);
+            document = node.kind() == NodeId.Kind.GATEWAY
+                    ? document.setLiteral(tables.listGatewayTables().get(node.index()), "retired", "true", "id")
+                    : document.setLiteral(
+                            tables.listMatcherTables().get(node.index()),
+                            "generation",
+                            generation + " # retired",
+                            "host");
+        }
+        writeAfterCommit(document, commit);
     }
 
     /** Appends the table of {@code learner}, if the result is valid and {@code commit} then returns. */

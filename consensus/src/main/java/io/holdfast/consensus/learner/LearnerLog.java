@@ -94,7 +94,7 @@ public final class LearnerLog implements Agent, LinkHandler {
                 outbox,
                 limits,
                 /* selfIndex= */ voterCount,
-                config.membership());
+                config::membership);
         selector = new SourceSelector(voterCount, config.learnerId());
     }
 

@@ -6,6 +6,7 @@ import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.platform.Membership;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Membership and options of one replica.
@@ -16,6 +17,7 @@ import java.util.List;
  * @param isFormatted whether the data directory was formatted for a new cluster, and not for a replacement member;
  *     a missing log then means loss
  * @param preferredLeaderSet the members at sites with gateways, one of which leads if it can
+ * @param retiredSet supplies the retired members. It changes before any message that follows the change on a link.
  */
 public record RaftConfig(
         int selfIndex,
@@ -24,7 +26,8 @@ public record RaftConfig(
         boolean isFormatted,
         Timing timing,
         Sizes sizes,
-        int preferredLeaderSet) {
+        int preferredLeaderSet,
+        IntSupplier retiredSet) {
     public RaftConfig {
         matcherAddresses = List.copyOf(matcherAddresses);
         int memberCount = matcherAddresses.size();
@@ -33,7 +36,7 @@ public record RaftConfig(
         }
     }
 
-    /** Prefers no member as the leader. */
+    /** Prefers no member as the leader, and retires none. */
     public RaftConfig(
             int selfIndex,
             List<InetSocketAddress> matcherAddresses,
@@ -41,7 +44,20 @@ public record RaftConfig(
             boolean isFormatted,
             Timing timing,
             Sizes sizes) {
-        this(selfIndex, matcherAddresses, gatewayCount, isFormatted, timing, sizes, /* preferredLeaderSet= */ 0);
+        this(
+                selfIndex,
+                matcherAddresses,
+                gatewayCount,
+                isFormatted,
+                timing,
+                sizes,
+                /* preferredLeaderSet= */ 0,
+                /* retiredSet= */ () -> 0);
+    }
+
+    /** Unlike {@link #getMembership}, this has the retired members. */
+    public Membership getCurrentMembership() {
+        return new Membership(matcherAddresses.size(), retiredSet.getAsInt());
     }
 
     public Membership getMembership() {

@@ -98,7 +98,14 @@ public final class RaftLog implements ReplicatedLog {
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, memberCount, sizes.snapshotBytesPerSecond());
         repair = new StorageRepair(
-                environment, log, snapshots, installer, outbox, limits, config.selfIndex(), config.getMembership());
+                environment,
+                log,
+                snapshots,
+                installer,
+                outbox,
+                limits,
+                config.selfIndex(),
+                config::getCurrentMembership);
 
         long nowNs = clock.getNanoTime();
         detector = new FailureDetector(
@@ -233,7 +240,7 @@ public final class RaftLog implements ReplicatedLog {
             return gate.findWaitReason();
         }
         return "No majority is reachable and able to write: start or repair "
-                + Membership.formatSet(replica.membership.getComplement(writingSet)) + ".";
+                + Membership.formatSet(replica.getMembership().getComplement(writingSet)) + ".";
     }
 
     @Override

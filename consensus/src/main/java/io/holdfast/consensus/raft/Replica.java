@@ -245,7 +245,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public Membership getMembership() {
-        return membership;
+        return config.getCurrentMembership();
     }
 
     @Override

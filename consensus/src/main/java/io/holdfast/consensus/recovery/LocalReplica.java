@@ -8,6 +8,7 @@ import io.holdfast.platform.Membership;
 public interface LocalReplica {
     int getIndex();
 
+    /** Its retired members may differ at the next call. */
     Membership getMembership();
 
     LogStore getLog();

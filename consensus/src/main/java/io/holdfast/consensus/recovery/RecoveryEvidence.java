@@ -31,9 +31,10 @@ final class RecoveryEvidence {
     private static final String CONFIRM_ADVICE = "run `holdfast confirm-disks` if no disk was restored from a backup";
 
     private final LocalReplica replica;
-    private final Membership membership;
+
     private final ClientWitnesses witnesses;
     private final LogPosition longestLog = new LogPosition();
+    private Membership membership;
     private int absentSet;
     private int intactSet;
     private int restartedCount;
@@ -132,7 +133,8 @@ final class RecoveryEvidence {
     }
 
     private int getAssumedStaleDiskCount(long nowNs) {
-        // A replacement proves nothing about its earlier disk, which may be merely unmounted.
+        // A replacement proves nothing about its earlier disk, which may be merely unmounted. A retired member's holds
+        // nothing that the others lack.
         if (membership.getComplement(intactSet) == 0 || (fenceTerm > 0 && witnesses.haveAllFenced(fenceTerm))) {
             return 0;
         }
@@ -170,6 +172,7 @@ final class RecoveryEvidence {
     }
 
     private void classifyMembers(OwnDisk ownDisk, long nowNs) {
+        membership = replica.getMembership();
         longestLog.set(replica.getLog().getLastTerm(), replica.getLog().getLastIndex());
         for (PeerStatus peer : replica.getPeers()) {
             // No candidate can be required to match a member that cannot win an election itself.
@@ -183,7 +186,7 @@ final class RecoveryEvidence {
         unconfirmedCount = ownDisk == OwnDisk.POSSIBLY_STALE ? 1 : 0;
         for (PeerStatus peer : replica.getPeers()) {
             if (!peer.isReachable(nowNs) || !(peer.isReplacement() || longestLog.covers(peer.getDurablePosition()))) {
-                absentSet |= Membership.toSet(peer.getIndex());
+                absentSet |= Membership.toSet(peer.getIndex()) & ~membership.retiredSet();
             } else if (!peer.isReplacement()) {
                 intactSet |= Membership.toSet(peer.getIndex());
                 restartedCount += peer.isRecovering() ? 1 : 0;

@@ -14,6 +14,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.link.MalformedMessageException;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ public final class StorageRepair {
     private final RepairRequests requests;
     private final StorageLimits limits;
     private final int selfIndex;
-    private final Membership membership;
+    private final Supplier<Membership> membership;
     private @Nullable LogGap gap;
     private int snapshotSource;
     private long reportNs;
@@ -62,7 +63,7 @@ public final class StorageRepair {
             Outbox outbox,
             StorageLimits limits,
             int selfIndex,
-            Membership membership) {
+            Supplier<Membership> membership) {
         this.environment = environment;
         this.log = log;
         this.snapshots = snapshots;
@@ -71,7 +72,8 @@ public final class StorageRepair {
         this.selfIndex = selfIndex;
         this.membership = membership;
         server = new RepairServer(log, snapshots, outbox);
-        requests = new RepairRequests(outbox, environment.getRandom(), membership.memberCount());
+        requests = new RepairRequests(
+                outbox, environment.getRandom(), membership.get().memberCount());
     }
 
     /** Describes the damage that is not yet repaired, and the members whose answer it needs. Returns null without any. */
@@ -176,7 +178,7 @@ public final class StorageRepair {
     private void downloadSnapshot(long minIndex, long nowNs) {
         if (installer.canRequestRepair(nowNs)) {
             do {
-                snapshotSource = (snapshotSource + 1) % membership.memberCount();
+                snapshotSource = (snapshotSource + 1) % membership.get().memberCount();
             } while (requests.getResult(snapshotSource) != RepairResult.APPLIED);
             installer.requestRepair(snapshotSource, minIndex, nowNs);
         }
@@ -193,15 +195,18 @@ public final class StorageRepair {
         // A replica that lacks only its snapshot may lead, and bring a lagging member far enough to supply one.
         boolean isLost = snapshots.getDamage() != null
                 ? absentSet == 0
-                : leaderIndex == selfIndex || !membership.isQuorum(absentSet);
+                : leaderIndex == selfIndex
+                        || !membership
+                                .get()
+                                .isQuorum(absentSet | membership.get().retiredSet());
         if (isLost && !isStopScheduled) {
-            stopNs = membership.memberCount() == 1 ? nowNs : nowNs + STOP_DELAY_NS;
+            stopNs = membership.get().memberCount() == 1 ? nowNs : nowNs + STOP_DELAY_NS;
         }
         isStopScheduled = isLost;
     }
 
     private int findUnheardMembers() {
-        return requests.findMembers(RepairResult.UNKNOWN) & ~Membership.toSet(selfIndex);
+        return requests.findMembers(RepairResult.UNKNOWN) & membership.get().getComplement(Membership.toSet(selfIndex));
     }
 
     private void stopAbstaining() {

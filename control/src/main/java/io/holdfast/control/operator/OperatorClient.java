@@ -304,10 +304,13 @@ public final class OperatorClient implements AutoCloseable {
 
     private ClusterStatus queryNodes(List<NodeId> nodes, Duration timeout) {
         List<CompletableFuture<NodeStatus>> replies = nodes.stream()
-                .map(node -> sendRequest(node, OperatorLinks.STATUS_COMMAND_ID, Requests.createQueryNode(), timeout)
-                        .handle((reply, failure) -> failure == null
-                                ? NodeStatus.decodeMessage(node, reply)
-                                : NodeStatus.createUnreachable(node, describeFailure(failure))))
+                .map(node -> config.isRetiredMatcher(node)
+                        ? CompletableFuture.completedFuture(NodeStatus.createUnreachable(
+                                node, "retired; `holdfast replace-matcher` gives its ID to a new host"))
+                        : sendRequest(node, OperatorLinks.STATUS_COMMAND_ID, Requests.createQueryNode(), timeout)
+                                .handle((reply, failure) -> failure == null
+                                        ? NodeStatus.decodeMessage(node, reply)
+                                        : NodeStatus.createUnreachable(node, describeFailure(failure))))
                 .toList();
         return new ClusterStatus(replies.stream().map(CompletableFuture::join).toList());
     }

@@ -33,6 +33,7 @@ import io.holdfast.protocol.sbe.UnansweredInputEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -70,6 +71,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     public CopyLinks(
             Environment environment,
             ClusterConfig config,
+            IntSupplier retiredMatcherSet,
             ClusterClient client,
             RecordStream records,
             CopySender sender,
@@ -84,7 +86,11 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         store = new CopyStore(environment, gateways.countMembers(), this);
         journalCopier = new DamagedJournalCopier(records, store, client.getClientId());
         poller = new CopyPoller(
-                NodeId.ofGateway(client.getClientId()), config.matchers().size(), store, clock.getNanoTime());
+                NodeId.ofGateway(client.getClientId()),
+                config.matchers().size(),
+                retiredMatcherSet,
+                store,
+                clock.getNanoTime());
         poller.setGateways(gateways);
         inputPoller = new InputPoller(poller);
         setHolders(new GatewayBackups(config.gateways()).streamPartners(client.getClientId()));

@@ -2,6 +2,7 @@ package io.holdfast.gateway.cancel;
 
 import io.holdfast.cancel.CommitProgress;
 import io.holdfast.cancel.CopyStore;
+import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.GatewaySet;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ final class CopyPoller {
 
     private final NodeId localId;
     private final int matcherCount;
+    private final IntSupplier retiredMatcherSet;
     private final CopyStore store;
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
     private final Int2ObjectHashMap<Poll> pollsByGateway = new Int2ObjectHashMap<>();
@@ -95,10 +98,11 @@ final class CopyPoller {
         }
     }
 
-    CopyPoller(NodeId localId, int matcherCount, CopyStore store, long nowNs) {
+    CopyPoller(NodeId localId, int matcherCount, IntSupplier retiredMatcherSet, CopyStore store, long nowNs) {
         nextLossQueryNs = nowNs;
         this.localId = localId;
         this.matcherCount = matcherCount;
+        this.retiredMatcherSet = retiredMatcherSet;
         this.store = store;
     }
 
@@ -136,13 +140,14 @@ final class CopyPoller {
         }
         nextLossQueryNs = nowNs + QUERY_INTERVAL_NS;
         // Each query makes the holders repeat their pass, which is of no use while a node has no link.
-        if (!allNodes.stream().allMatch(this::isLinked)) {
+        List<NodeId> nodes = allNodes.stream().filter(node -> !isRetired(node)).toList();
+        if (!nodes.stream().allMatch(this::isLinked)) {
             return;
         }
         Poll poll = getOrStartPoll(localId.index(), nowNs);
         boolean areAllCopiesForwarded =
-                allNodes.stream().allMatch(node -> poll.isDoneSince(node, nowNs - REPLY_TIMEOUT_NS));
-        mayHaveEarlierCopies = !areAllCopiesForwarded || allNodes.stream().anyMatch(poll::hasUncommittedRequests);
+                nodes.stream().allMatch(node -> poll.isDoneSince(node, nowNs - REPLY_TIMEOUT_NS));
+        mayHaveEarlierCopies = !areAllCopiesForwarded || nodes.stream().anyMatch(poll::hasUncommittedRequests);
         sendQueries(localId.index(), poll, areAllCopiesForwarded, nowNs);
     }
 
@@ -194,6 +199,11 @@ final class CopyPoller {
         return poll;
     }
 
+    private boolean isRetired(NodeId node) {
+        return node.kind() == NodeId.Kind.MATCHER
+                && (retiredMatcherSet.getAsInt() & Membership.toSet(node.index())) != 0;
+    }
+
     private boolean isLinked(NodeId node) {
         Link link = links.get(node);
         return node.equals(localId) || (link != null && link.isOpen());
@@ -206,7 +216,8 @@ final class CopyPoller {
             return false;
         }
         for (int matcherIndex = 0; matcherIndex < matcherCount; matcherIndex++) {
-            if (!poll.isDoneSince(NodeId.ofMatcher(matcherIndex), sinceNs)) {
+            NodeId matcher = NodeId.ofMatcher(matcherIndex);
+            if (!isRetired(matcher) && !poll.isDoneSince(matcher, sinceNs)) {
                 return false;
             }
         }

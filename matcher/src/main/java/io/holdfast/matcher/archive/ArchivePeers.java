@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class ArchivePeers implements LinkHandler {
     private final Clock clock;
     private final int selfIndex;
     private final Membership membership;
+    private final IntSupplier retiredSet;
     private final BiConsumer<Link, ReadArchiveBlockDecoder> server;
     private final @Nullable Link[] links;
     private final long[] dayCounts;
@@ -51,9 +53,15 @@ final class ArchivePeers implements LinkHandler {
     private long maxAnsweredFileSize;
 
     /** {@code server} answers a peer's request. */
-    ArchivePeers(Clock clock, int selfIndex, int memberCount, BiConsumer<Link, ReadArchiveBlockDecoder> server) {
+    ArchivePeers(
+            Clock clock,
+            int selfIndex,
+            int memberCount,
+            IntSupplier retiredSet,
+            BiConsumer<Link, ReadArchiveBlockDecoder> server) {
         this.clock = clock;
         this.selfIndex = selfIndex;
+        this.retiredSet = retiredSet;
         this.server = server;
         membership = new Membership(memberCount);
         links = new Link[memberCount];
@@ -84,9 +92,9 @@ final class ArchivePeers implements LinkHandler {
         askPeer(address, 0, onRead);
     }
 
-    /** Returns the size of the peers' largest file of the day if all of them have answered the last fetch without a block, else 0. */
+    /** Returns the size of the peers' largest file of the day if all that are not retired have answered the last fetch without a block, else 0. */
     long getFileSizeIfBlockIsLost() {
-        return missAnswerCount == links.length - 1 ? maxAnsweredFileSize : 0;
+        return missAnswerCount == links.length - 1 - Integer.bitCount(retiredSet.getAsInt()) ? maxAnsweredFileSize : 0;
     }
 
     void pollTimer(long nowNs) {

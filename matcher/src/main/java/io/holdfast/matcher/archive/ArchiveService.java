@@ -23,6 +23,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -62,14 +63,19 @@ public final class ArchiveService {
     private int pendingReadCount;
 
     public ArchiveService(
-            ClusterConfig config, int matcherIndex, Environment environment, Engine engine, Replica replica) {
+            ClusterConfig config,
+            int matcherIndex,
+            IntSupplier retiredSet,
+            Environment environment,
+            Engine engine,
+            Replica replica) {
         this.engine = engine;
         this.replica = replica;
         TradingDay tradingDay = config.matcherSettings().tradingDay();
         timeZone = tradingDay == null ? ZoneOffset.UTC : tradingDay.timeZone();
         directory = new ArchiveDirectory(environment);
         peers = new ArchivePeers(
-                environment.getClock(), matcherIndex, config.matchers().size(), this::serveBlock);
+                environment.getClock(), matcherIndex, config.matchers().size(), retiredSet, this::serveBlock);
         BlockSource encoder = engine.getArchive()::encodeBlock;
         writer = new ArchiveWriter(
                 environment,

@@ -102,6 +102,7 @@ public final class LearnerNode implements Agent {
                 engine,
                 /* selfIndex= */ matcherCount,
                 matcherCount,
+                binding::getRetiredSet,
                 /* stopsOnLoss= */ false,
                 environment::stopNode);
         addMetrics();

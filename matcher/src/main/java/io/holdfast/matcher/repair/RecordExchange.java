@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks every peer for the record that the engine's repair is missing, and answers the peers' requests. It needs neither a
- * leader nor a majority. A record is lost only if every other member says, in one round, that it has lost it too.
+ * leader nor a majority. A record is lost only if every other member that is not retired says, in one round, that it has lost it too.
  * A copy behind an I/O error other than a bad block is never lost, because the error may end.
  */
 public final class RecordExchange implements LinkHandler {
@@ -51,6 +52,7 @@ public final class RecordExchange implements LinkHandler {
     private final StoreRepairer repairer;
     private final int selfIndex;
     private final List<NodeId> members;
+    private final IntSupplier retiredSet;
     private final boolean stopsOnLoss;
     private final LossShutdown shutdown;
     private final RecordServer server;
@@ -68,6 +70,7 @@ public final class RecordExchange implements LinkHandler {
             Engine engine,
             int selfIndex,
             int memberCount,
+            IntSupplier retiredSet,
             boolean stopsOnLoss,
             Consumer<String> stopAfterFlush) {
         this.shutdown = new LossShutdown(memberCount - 1, this::announceLoss, stopAfterFlush);
@@ -77,6 +80,7 @@ public final class RecordExchange implements LinkHandler {
         this.selfIndex = selfIndex;
         this.members =
                 IntStream.range(0, memberCount).mapToObj(NodeId::ofMatcher).toList();
+        this.retiredSet = retiredSet;
         this.stopsOnLoss = stopsOnLoss;
         this.server = new RecordServer(
                 engine,
@@ -178,7 +182,8 @@ public final class RecordExchange implements LinkHandler {
         round = null;
         ended.membersWithoutCopy.set(selfIndex, !ended.missing.isUnreadable());
         List<NodeId> awaitedMembers = members.stream()
-                .filter(member -> !ended.membersWithoutCopy.get(member.index()))
+                .filter(member -> !ended.membersWithoutCopy.get(member.index())
+                        && (retiredSet.getAsInt() & Membership.toSet(member.index())) == 0)
                 .toList();
         if (awaitedMembers.isEmpty() && !stopsOnLoss) {
             repairer.skipLostRecord();

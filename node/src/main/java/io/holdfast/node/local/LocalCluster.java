@@ -111,9 +111,11 @@ public final class LocalCluster implements AutoCloseable {
         this.extraOptions = extraOptions;
     }
 
-    /** Starts every node that is not running, and does not wait. The first call formats the data directories. */
+    /** Starts every node that is neither running nor retired, and does not wait. The first call formats the data directories. */
     public void startAll() {
-        startNodes(getConfig().listNodes());
+        startNodes(getConfig().listNodes().stream()
+                .filter(node -> !getConfig().isRetiredMatcher(node))
+                .toList());
     }
 
     /** Like {@link #startAll}, but starts only {@code nodes}. */

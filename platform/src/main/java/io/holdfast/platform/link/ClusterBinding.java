@@ -78,6 +78,11 @@ public final class ClusterBinding implements PeerFilter {
         return fence.getGenerations();
     }
 
+    /** Returns the member set of the retired matchers. Any loop may call it. */
+    public int getRetiredSet() {
+        return fence.getRetiredSet();
+    }
+
     /**
      * Merges an operator's generations. Any loop may call it. {@code onStored} runs on this object's loop, once they
      * are durable.

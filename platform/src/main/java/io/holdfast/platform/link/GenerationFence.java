@@ -14,6 +14,7 @@ public final class GenerationFence {
     private final NodeId localId;
     private final Runnable changeListener;
     private volatile Generations generations;
+    private volatile int retiredSet;
     private volatile boolean isBound;
 
     /** {@code changeListener} runs on the loop of {@code environment}. */
@@ -26,12 +27,17 @@ public final class GenerationFence {
         this.environment = environment;
         this.localId = localId;
         this.generations = generations;
+        retiredSet = generations.findRetiredSet();
         this.isBound = isBound;
         this.changeListener = changeListener;
     }
 
     Generations getGenerations() {
         return generations;
+    }
+
+    int getRetiredSet() {
+        return retiredSet;
     }
 
     /** Until the node knows its cluster it merges nothing from a peer, which may belong to another one. */
@@ -71,6 +77,7 @@ public final class GenerationFence {
         }
         if (!updated.equals(generations)) {
             generations = updated;
+            retiredSet = updated.findRetiredSet();
             environment.execute(changeListener);
         }
         return true;

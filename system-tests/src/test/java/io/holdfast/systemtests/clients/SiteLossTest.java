@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Stock QuickFIX/J has its primary address at site a, which is cut off. */
+/** Stock QuickFIX/J has its primary address at site a, which is cut off, retired and replaced. */
 class SiteLossTest {
     private static final NodeId PRIMARY = NodeId.ofGateway(0);
     private static final List<NodeId> LOST_MATCHERS = List.of(NodeId.ofMatcher(0), NodeId.ofMatcher(1));
@@ -57,7 +57,56 @@ class SiteLossTest {
             engine.expectResponse(formatCancel("A2", "A", symbol), "150=4|41=A");
             assertThat(nodes.getStatus().getNode(PRIMARY).note()).startsWith("isolated");
             runCommand(cluster, "can-stop", "b").assertExitCode(CommandException.REFUSED);
+
+            retireSite();
+            NodeId survivor = NodeId.ofMatcher(4);
+            nodes.killNode(survivor);
+            nodes.startNode(survivor);
+            waitUntil(
+                    "the recovery of " + survivor,
+                    () -> nodes.getStatus().getNode(survivor).isServing());
+            engine.expectResponse(formatBuy("B", symbol, 100, "5"), "150=0");
+
+            replaceReturningMatchers();
+            engine.expectResponse(formatCancel("B2", "B", symbol), "150=4|41=B");
+            engine.waitUntilLoggedOn(2);
         }
+    }
+
+    private void retireSite() {
+        assertThat(runCommand(cluster, "retire-site", "a").assertExitCode(CommandException.REFUSED))
+                .contains("gateway-0 of site a is still running");
+        nodes.killNode(PRIMARY);
+        assertThat(runCommand(cluster, "status").assertExitCode(0)).contains("run `holdfast retire-site a`");
+        assertThat(runCommand(cluster, "retire-site", "a").assertExitCode(0))
+                .startsWith("Retired matcher-0, matcher-1, gateway-0.");
+        assertThat(runCommand(cluster, "retire-site", "a").assertExitCode(0))
+                .contains("no matcher or gateway that is not retired");
+        assertThat(runCommand(cluster, "status").assertExitCode(0))
+                .doesNotContain("retire-site a", "\ngateway-0 ")
+                .contains("retired;");
+    }
+
+    private void replaceReturningMatchers() {
+        for (NodeId matcher : LOST_MATCHERS) {
+            nodes.resumeNode(matcher);
+            waitUntil("the exit of " + matcher, () -> nodes.findProcess(matcher).isEmpty());
+            assertThat(nodes.getLogFile(matcher))
+                    .content()
+                    .contains("`holdfast retire-site` has fenced this " + matcher);
+            nodes.wipeNode(matcher);
+            runCommand(cluster, "replace-matcher", matcher.toString(), "--host=127.0.0.1", "--site=d")
+                    .assertExitCode(0);
+            nodes.startNode(matcher);
+            waitUntil(
+                    "the recovery of " + matcher,
+                    () -> nodes.getStatus().getNode(matcher).isServing());
+        }
+        assertThat(runCommand(cluster, "status", "--json")
+                        .parseJsonLines()
+                        .getFirst()
+                        .findValuesAsText("site"))
+                .containsExactly("d", "d", "b", "b", "c", "b");
     }
 
     /** The gateway dials a paused matcher instead of those of the other sites. */
