@@ -17,4 +17,8 @@ engine copies into the reject unread. The export prints that text, and null wher
 
 **Test:** `RecordsTest.exportsTheTermsThatARefusedOrderWasSentWith`.
 
-**Not covered:** A refused replace's row has no text of its own terms. StopPx and ExpireDate have no column.
+**Duplicates and replaces.** A model then found that the row of a duplicate mixed the first order's terms with the request's. A reject that describes an
+existing order now has only that order's terms, as its report does, and a refused replace of an unknown order has its own
+(`exportsEitherTheOrdersTermsOrTheRequestsForADuplicateAndARefusedReplace`). 38=0 is exported as 0. Before version 5 it is null, because 2.5 and -1 were stored as 0 too.
+
+**Not covered:** The terms that a duplicate or a refused replace of a known order asked for are in no report. StopPx and ExpireDate have no column.

@@ -10,7 +10,7 @@ import io.holdfast.protocol.sbe.TimeInForce;
 import io.holdfast.records.ReportRows.Price;
 import java.math.BigDecimal;
 
-/** The columns of an order's terms. A refused new order has those that the broker sent, and null for an unknown one. */
+/** The columns of an order's terms. A reject that describes no earlier order has those that the broker sent, and null for an unknown one. */
 final class TermColumns {
     private static final String ORDER_TYPE = "order_type";
     private static final String TIME_IN_FORCE = "time_in_force";
@@ -25,8 +25,13 @@ final class TermColumns {
                 .addValue(TIME_IN_FORCE, hasTimeInForce(report) ? ReportRows.formatEnum(report.timeInForce()) : null)
                 .addValue(PRICE, new Price(report.price()))
                 .addValue(ORDER_QUANTITY, report.orderQuantity());
-        if (report.requestType() == RequestType.NEW_ORDER && report.execType() == EXEC_TYPE_REJECTED) {
-            replaceWithSentTerms(row, report);
+        boolean hasTerms = report.requestType() == RequestType.NEW_ORDER || report.requestType() == RequestType.REPLACE;
+        if (hasTerms && report.execType() == EXEC_TYPE_REJECTED) {
+            // The stored terms are the request's, so they must not be mixed with those of an earlier order.
+            boolean mayDescribeEarlierOrder = report.reason() == Reason.DUPLICATE_CL_ORD_ID
+                    || (report.requestType() == RequestType.REPLACE && report.orderId() != 0);
+            replaceWithSentTerms(
+                    row, report, mayDescribeEarlierOrder ? RefusedTerms.NONE : RefusedTerms.readTerms(report));
         }
         return row;
     }
@@ -38,8 +43,7 @@ final class TermColumns {
                 || report.reason() == Reason.UNSUPPORTED_ORDER_TYPE;
     }
 
-    private static void replaceWithSentTerms(Row row, ReportDecoder report) {
-        RefusedTerms terms = RefusedTerms.readTerms(report);
+    private static void replaceWithSentTerms(Row row, ReportDecoder report, RefusedTerms terms) {
         if (terms.ordType() != null) {
             row.addValue(ORDER_TYPE, "40=" + terms.ordType());
         }

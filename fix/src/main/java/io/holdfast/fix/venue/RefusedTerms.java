@@ -5,7 +5,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The FIX text of those terms of a refused new order that its report's fields cannot represent. The gateway stores them in
+ * The FIX text of those terms of a refused new order or replace that its report's fields cannot represent. The gateway stores them in
  * the attributes, and no broker gets them. A component is null if it was not stored.
  */
 public record RefusedTerms(
@@ -13,6 +13,8 @@ public record RefusedTerms(
         @Nullable String timeInForce,
         @Nullable String price,
         @Nullable String orderQty) {
+    public static final RefusedTerms NONE = new RefusedTerms(null, null, null, null);
+
     public static RefusedTerms readTerms(ReportDecoder report) {
         StoredAttributes attributes = RegulatoryFieldWriter.wrapAttributes(report);
         return new RefusedTerms(

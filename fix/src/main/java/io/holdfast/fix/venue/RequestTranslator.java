@@ -121,7 +121,8 @@ public final class RequestTranslator {
                 .receipt(Receipt.NONE)
                 .orderId(parseOrderId(message));
         Reason fault = encodeRequest(message, requestType);
-        if (fault != Reason.NONE && requestType == RequestType.NEW_ORDER && storesRefusedTerms()) {
+        boolean hasTerms = requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE;
+        if (fault != Reason.NONE && hasTerms && storesRefusedTerms()) {
             addRefusedTerms(message, fault);
         }
         // The engine waives the rate limit for a replace that ends its order, and must still see its fault.

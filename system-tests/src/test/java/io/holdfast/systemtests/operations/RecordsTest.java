@@ -193,6 +193,7 @@ class RecordsTest {
                 "38=5|40=4|44=7|99=8|59=1",
                 "38=5|40=3|99=8",
                 "38=2.5|40=2|44=-1",
+                "38=0|40=2|44=3",
                 "38=99999999999999999999|40=2|44=0.0000000001");
         String symbol = cluster.allocateSymbol();
         try (FixClient broker = cluster.logOnNewSession(0)) {
@@ -216,11 +217,34 @@ class RecordsTest {
                         "40=4 good_till_cancel 7 5 526=S",
                         "40=3 day null 5 526=S",
                         "limit day -1 2.5 526=S",
+                        "limit day 3 0 526=S",
                         "limit day 0.0000000001 99999999999999999999 526=S");
         assertThat(runCommand(cluster, "export", "orders", "--date", date)
                         .assertExitCode(0)
                         .replace("\"", ""))
                 .contains(",40=2,59=6,99,5,", ",40=3,day,,5,");
+    }
+
+    @Test
+    void exportsEitherTheOrdersTermsOrTheRequestsForADuplicateAndARefusedReplace() {
+        String symbol = cluster.allocateSymbol();
+        String order = "|55=%s|54=1|60=20270101-00:00:00|".formatted(symbol);
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            broker.expectResponse(formatBuy("A", symbol, 100, "10"), "150=0");
+            broker.expectResponse("35=D|11=A" + order + "38=0|40=2|44=99.005|59=6", "150=8|103=6|38=100");
+            broker.expectResponse("35=G|11=B|41=A" + order + "38=2.5|40=3", "35=9|39=0");
+            broker.expectResponse("35=G|11=C|41=UNKNOWN" + order + "38=2.5|40=2|44=-1|59=6", "35=9|37=NONE");
+        }
+        runCommand(cluster, "close-day").assertExitCode(0);
+
+        String date = listDays().get(0).get("date").asText();
+        assertThat(runCommand(cluster, "export", "orders", "--date", date, "--format", "jsonl")
+                        .parseJsonLines())
+                .filteredOn(row -> row.get("exec_type").asText().equals("8"))
+                .map(row -> Stream.of("cl_ord_id", "order_type", "time_in_force", "price", "order_quantity")
+                        .map(column -> row.get(column).asText())
+                        .collect(Collectors.joining(" ")))
+                .containsExactly("A limit day 10 100", "B limit day 10 100", "C 40=2 59=6 -1 2.5");
     }
 
     @Test
