@@ -22,3 +22,5 @@ are summarized in one `CommitDelay` for each 250 ms, from which `audit` prints t
 **Cost:** The gateway reads the receipt of each committed request, and the wall clock once for each commit. That was not measured.
 
 **Not covered:** The time from the commit to the socket, as for a slow reader.
+
+**Seeds and warm-up.** `CommitDelayChecker` requires a record for each slow acknowledgement in a seed's archive. The gateway's warm-up already submits two, after its outage.

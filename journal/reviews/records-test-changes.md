@@ -16,3 +16,9 @@ Written by a model. The basis of most rows is bug 129: this release serves no cl
 | `JoinedDayCheckTest`, `PendingStatusCheckTest`, `TrailCheckTest` | | Deleted with their heuristics | `OldRecordCheck` fails every such date. | The same |
 | `ReleasedDataTest`, exports | Exit code 0, and rows equal to the release's | Exit code 1 for rows of 0.1.0 and fbf729a. An invented time in force or price must be null. | Bugs 129 and 125 | The same |
 | `ReleasedDataTest.checkResend` | No other message precedes the resend. | New reports with 97=Y may. | In the data of 0.3.0 a gateway has crashed with sessions logged on, and 0.3.0 itself sends those reports after the Logon. | The same |
+
+## Restrict the repeats that the test of released data accepts
+
+`ReleasedDataTest.checkResend` skipped every new report with 97=Y. It now accepts one only from the two archives of 11ad1b87, after the Logon reply of a
+takeover, and if no resent message has its content. Both archives have a drop copy that never logged on after its gateway's crash, and an extracted journal counts
+as a lost disk: "after a gateway lost its disk … can a report repeat".

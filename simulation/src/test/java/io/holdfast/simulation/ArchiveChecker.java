@@ -46,6 +46,7 @@ final class ArchiveChecker {
         List<DirectBuffer> messages = expected.stream().flatMap(List::stream).toList();
         compareWithBrokers(messages);
         new UnsentRangeChecker(messages).checkBrokers(simulation);
+        new CommitDelayChecker(messages).checkAcknowledgements(simulation);
     }
 
     private long closeLastDay() {

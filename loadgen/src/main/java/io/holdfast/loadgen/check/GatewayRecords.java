@@ -190,10 +190,15 @@ final class GatewayRecords {
         return isBehindGap ? history.getEvent(nextIndex, event).getTimeNs() : 0;
     }
 
-    /** Returns whether the request's gateway may have lost its disk before a reset, after which the broker cannot resend it. */
+    /** Returns whether the request's gateway may have failed before a reset, after which the broker cannot resend it. */
     boolean mayLoseRequestBeforeReset(int requestIndex) {
         Integer resetIndex = resetIndexes.higher(requestIndex);
-        return resetIndex != null && getFaultsAt(requestIndex).mayLoseDisk(getInterval(requestIndex, resetIndex));
+        if (resetIndex == null) {
+            return false;
+        }
+        GatewayFaults faults = getFaultsAt(requestIndex);
+        Interval interval = getInterval(requestIndex, resetIndex);
+        return faults.mayLoseDisk(interval) || faults.mayBeUnreachable(interval);
     }
 
     /** Returns whether every disk with a copy of the request may have been lost. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,7 @@ class ReleasedDataTest {
             broker.setNextSeqNum(
                     Long.parseLong(readExpectedLines(broker, "next").getFirst()));
             broker.logOn(nodes.getConfig().gateways().getFirst().getFixAddress());
-            checkResend(broker);
+            checkResend(broker, archiveName.startsWith("11ad1b87"));
             checkOrderStates(broker);
         }
 
@@ -221,17 +223,22 @@ class ReleasedDataTest {
                 .assertFields("150=I");
     }
 
-    private void checkResend(FixClient broker) throws IOException {
+    /**
+     * An extracted journal is a copy, so its gateway counts as having lost its disk. A session that has not logged on since a crash of
+     * that gateway is then taken over, and its reports without a committed number follow the Logon.
+     */
+    private void checkResend(FixClient broker, boolean hasOrphanedSessions) throws IOException {
         long logonSeqNum = broker.getLastReceivedSeqNum();
+        boolean isTakenOver = hasOrphanedSessions && logonSeqNum > MatcherSettings.DEFAULT.sequenceLease();
+        List<Map<Integer, String>> laterContents = new ArrayList<>();
         broker.sendMessage("35=2|7=1|16=" + logonSeqNum);
         Map<Long, Map<Integer, String>> contentBySeqNum = new TreeMap<>();
         for (long seqNum = 1; seqNum <= logonSeqNum; ) {
-            // After a gateway's crash, the reports without a committed number follow the Logon under new numbers.
-            ReceivedMessage message = Stream.generate(
-                            () -> broker.receiveMessage().orElseThrow())
-                    .filter(next -> next.getSeqNum() <= logonSeqNum || !next.hasFields("97=Y"))
-                    .findFirst()
-                    .orElseThrow();
+            ReceivedMessage message = broker.receiveMessage().orElseThrow();
+            if (isTakenOver && message.getSeqNum() > logonSeqNum) {
+                laterContents.add(message.assertFields("97=Y").getContent());
+                continue;
+            }
             message.assertFields("43=Y|34=" + seqNum);
             contentBySeqNum.put(seqNum, message.getContent());
             execIds.add(message.getValue(17));
@@ -240,6 +247,7 @@ class ReleasedDataTest {
             }
             seqNum = message.hasFields("35=4") ? Long.parseLong(message.getValue(36)) : seqNum + 1;
         }
+        assertThat(laterContents).doesNotHaveDuplicates().noneMatch(contentBySeqNum::containsValue);
         for (String line : readExpectedLines(broker, "resend")) {
             ReceivedMessage expected = ReceivedMessage.parseMessage(line);
             assertThat(contentBySeqNum.get(expected.getSeqNum()))
