@@ -13,7 +13,7 @@ During a rolling upgrade, a peer of the previous release must also be able to in
 | Convert each page at load, and back at each write until the activation | Chosen. The code knows one layout, the loading threads share the work, and a region without a migration is not copied. |
 
 A page conversion cannot resize a record. Such a change takes a new region and a removal of the old one, which is freed at the activation,
-or after a snapshot that is then running. No region has a migration or a removal yet, so `StateMigrationTest` gives the engine its own.
+or after a snapshot that is then running. No region had a migration or a removal then, so `StateMigrationTest` gives the engine its own.
 
 ## The side table
 

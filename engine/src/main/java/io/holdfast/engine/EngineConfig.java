@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.HugePageAllocator;
 import io.holdfast.engine.memory.SmallPageAllocator;
@@ -12,7 +13,7 @@ import io.holdfast.protocol.ClusterVersion;
 import java.util.function.Function;
 
 /**
- * Sizes of an engine. Only the store's segment size and the snapshot's block size must be equal on all replicas.
+ * Sizes of an engine. Only the store's segment size, the snapshot's block size and the history's rules must be equal on all replicas.
  *
  * @param operationsPerStep the requests plus reports after which {@code applyEntry} yields
  * @param maxMessagesPerRead how many reports one read of the store or one page holds at most
@@ -27,7 +28,8 @@ public record EngineConfig(
         int maxMessagesPerRead,
         boolean runsWarmUp,
         int maxClusterVersion,
-        PipelineConfig pipeline) {
+        PipelineConfig pipeline,
+        HistoryConfig history) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final int READY_CHUNK_COUNT = 32;
@@ -48,7 +50,8 @@ public record EngineConfig(
                 maxMessagesPerRead,
                 runsWarmUp,
                 ClusterVersion.LATEST,
-                PipelineConfig.SIMULATION);
+                PipelineConfig.SIMULATION,
+                HistoryConfig.PRODUCTION);
     }
 
     public EngineConfig withMaxClusterVersion(int version) {
@@ -60,7 +63,8 @@ public record EngineConfig(
                 maxMessagesPerRead,
                 runsWarmUp,
                 version,
-                pipeline);
+                pipeline,
+                history);
     }
 
     public EngineConfig withPipeline(PipelineConfig newPipeline) {
@@ -72,7 +76,21 @@ public record EngineConfig(
                 maxMessagesPerRead,
                 runsWarmUp,
                 maxClusterVersion,
-                newPipeline);
+                newPipeline,
+                history);
+    }
+
+    public EngineConfig withHistory(HistoryConfig newHistory) {
+        return new EngineConfig(
+                allocatorFactory,
+                store,
+                snapshot,
+                operationsPerStep,
+                maxMessagesPerRead,
+                runsWarmUp,
+                maxClusterVersion,
+                pipeline,
+                newHistory);
     }
 
     /** For a caller that runs {@link EngineWarmUp#runWarmUp} instead. */
@@ -85,7 +103,8 @@ public record EngineConfig(
                 maxMessagesPerRead,
                 /* runsWarmUp= */ false,
                 maxClusterVersion,
-                pipeline);
+                pipeline,
+                history);
     }
 
     public EngineConfig withThreadCount(int threadCount) {
@@ -113,7 +132,8 @@ public record EngineConfig(
                         production.operationsPerStep,
                         production.maxMessagesPerRead,
                         /* runsWarmUp= */ false)
-                .withPipeline(production.pipeline);
+                .withPipeline(production.pipeline)
+                .withHistory(HistoryConfig.WARM_UP);
     }
 
     /** Returns heap memory and sizes so small that a short run reaches the disk and every limit. */

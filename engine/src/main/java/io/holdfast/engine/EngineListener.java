@@ -22,6 +22,9 @@ public interface EngineListener extends SessionListener {
     /** A gateway's record holds a BusinessReject or a PendingNotice of {@code length} bytes for the report store. */
     default void onGatewayResponse(int sessionId, int length) {}
 
+    /** A request of the session has made this replica read a block of the order history from disk. */
+    default void onHistoryRead(int sessionId) {}
+
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}
 

@@ -4,7 +4,6 @@ import io.holdfast.engine.archive.ArchivedSessions;
 import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.DropCopyScopes;
 import io.holdfast.engine.session.FencedEpochs;
@@ -30,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class EngineState {
     final StateMemory memory;
     final ReportStore store;
+    final StoredHistory storedHistory;
     final ActiveVersion version;
     final VenueState venue;
     final ReportChecksums checksums;
@@ -61,9 +61,15 @@ final class EngineState {
 
     final DayCloser dayCloser;
 
-    EngineState(StateMemory memory, ReportStore store, EngineListener listener, PipelineConfig pipeline) {
+    EngineState(
+            StateMemory memory,
+            ReportStore store,
+            StoredHistory storedHistory,
+            EngineListener listener,
+            EngineConfig config) {
         this.memory = memory;
         this.store = store;
+        this.storedHistory = storedHistory;
         this.version = new ActiveVersion(memory);
         this.venue = new VenueState(memory);
         this.checksums = new ReportChecksums(venue, store);
@@ -76,7 +82,11 @@ final class EngineState {
         this.runs = new SequenceRuns(memory, streams, store.getSegments(), runRecorder);
 
         this.matching = new MatchingEngine(
-                memory, new ReportRouter(store, streams, runRecorder, directory, venue, listener), pipeline);
+                memory,
+                new ReportRouter(store, streams, runRecorder, directory, venue, listener),
+                config.pipeline(),
+                config.history(),
+                storedHistory);
         matching.getFeedSessions().setListener(listener.getBookListener());
         this.sessions = new SessionTable(memory, directory, streams, runs, matching::hasUnreportedExpiries);
         this.heldRequests = new HeldRequestTable(

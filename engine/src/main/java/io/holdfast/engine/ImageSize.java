@@ -10,6 +10,6 @@ record ImageSize(long fileBytes, long usedStateBytes) {
     /** Assumes that what the state has gained since compresses as the rest did. See journal/decisions/restarts.md for the error's bound. */
     long estimateNextFileBytes(StateMemory memory) {
         double sizeRatio = Math.clamp((double) fileBytes / Math.max(1, usedStateBytes), MIN_SIZE_RATIO, 1);
-        return fileBytes + (long) (sizeRatio * Math.max(0, memory.getUsedBytes() - usedStateBytes));
+        return fileBytes + (long) (sizeRatio * Math.max(0, memory.getUsedImageBytes() - usedStateBytes));
     }
 }

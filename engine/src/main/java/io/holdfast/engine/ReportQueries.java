@@ -30,7 +30,7 @@ public final class ReportQueries {
         return reader.measureStallNs(nowNs);
     }
 
-    /** Writes an OpenOrders of at most 64 KiB. */
+    /** Writes an OpenOrders of at most 64 KiB. Returns 0 if it must be called again after a read of the order history. */
     public int encodeOpenOrders(FetchOpenOrdersDecoder request, MutableDirectBuffer buffer, int offset) {
         return reader.encodeOpenOrders(getState(), request, clock.getEpochNanos(), buffer, offset);
     }

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
+import io.holdfast.engine.matching.history.OrderHistory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.platform.Clock;
@@ -122,17 +123,23 @@ final class ReportReader {
                 && state.sessions.getNextSeqNum(sessionId) >= request.minNextSeqNum();
         openOrdersLength = 0;
         long cursor = request.cursor();
+        boolean isWaiting = false;
         if (isKnown && request.clOrdIdLength() > 0) {
             byte[] field = new byte[1 + Messages.MAX_CL_ORD_ID_LENGTH];
             field[0] = (byte) request.getClOrdId(field, 1, Messages.MAX_CL_ORD_ID_LENGTH);
-            state.matching.listOrder(
+            isWaiting = !state.matching.tryListOrder(
                     sessionId,
                     field,
                     timestampNs,
                     (_, source, sourceOffset, length) -> addOpenOrder(source, sourceOffset, length));
         } else if (isKnown) {
             cursor = scanOpenOrders(state, sessionId, cursor, timestampNs);
+            isWaiting = cursor != 0 && cursor == request.cursor() && openOrdersLength == 0;
         }
+        if (isWaiting && !state.matching.getHistory().isUnavailable()) {
+            return 0;
+        }
+        isKnown &= !isWaiting;
         OpenOrdersEncoder encoder = new OpenOrdersEncoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
                 .fetchId(request.fetchId())
@@ -150,6 +157,9 @@ final class ReportReader {
         long cursor = firstCursor;
         int scanCount = 0;
         int maxItemCount = Math.min(maxMessagesPerRead, MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
+        if (state.matching.getHistory().hasRecords(sessionId)) {
+            maxItemCount = Math.max(maxItemCount, OrderHistory.MAX_ITEMS_PER_RECORD);
+        }
         do {
             cursor = state.matching.scanOpenOrders(
                     sessionId,

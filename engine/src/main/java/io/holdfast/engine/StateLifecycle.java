@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.history.HistoryStore;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.RetainedReportScan;
@@ -9,6 +10,7 @@ import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.engine.snapshot.SnapshotWriter;
 import io.holdfast.engine.snapshot.SpareImage;
 import io.holdfast.engine.store.DownloadPlanner;
+import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.RetainedRecords;
@@ -25,10 +27,13 @@ import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.Worker;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +59,7 @@ final class StateLifecycle implements Agent {
     private final List<Worker> stageWorkers;
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
+    private final IntFunction<Worker> historyWorkers;
     private final Worker snapshotWorker;
     private final List<Worker> compressionWorkers;
     private final StorageCounters counters = new StorageCounters(new ScrubCounters(), new ScrubCounters());
@@ -92,6 +98,9 @@ final class StateLifecycle implements Agent {
         this.readWorkers = IntStream.range(0, READ_WORKER_COUNT)
                 .mapToObj(index -> workerFactory.apply("report-reader-" + index))
                 .toList();
+        Map<Integer, Worker> startedWorkers = new HashMap<>();
+        this.historyWorkers =
+                index -> startedWorkers.computeIfAbsent(index, _ -> workerFactory.apply("history-reader-" + index));
         this.snapshotWorker = workerFactory.apply("snapshot");
         this.compressionWorkers = IntStream.range(0, COMPRESSION_WORKER_COUNT)
                 .mapToObj(index -> workerFactory.apply("snapshot-compressor-" + index))
@@ -149,7 +158,9 @@ final class StateLifecycle implements Agent {
         allocator.doWork();
         pipeline.doWork();
         state.store.doWork(pipeline.hasBacklog());
+        state.storedHistory.retryFailedReads(nowNs);
         return applier.continueListing()
+                + state.matching.getHistory().continueLoading()
                 + (compactor == null ? 0 : compactor.doWork())
                 + (snapshotWriter == null ? 0 : snapshotWriter.doWork(nowNs));
     }
@@ -167,7 +178,7 @@ final class StateLifecycle implements Agent {
         pipeline.prepareCapture();
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
-        long usedStateBytes = state.memory.getUsedBytes();
+        long usedStateBytes = state.memory.getUsedImageBytes();
         SegmentCompactor newCompactor =
                 new SegmentCompactor(disk, snapshotWorker, config.store(), store, createScanFactory(state), index);
         Runnable finishSnapshot = () -> {
@@ -225,6 +236,7 @@ final class StateLifecycle implements Agent {
         blockPool = new BlockPool(allocator, config.snapshot());
         pipeline.stopHelpers();
         oldState.store.stopWriting();
+        oldState.storedHistory.cancelReads();
         if (oldWriter != null) {
             oldWriter.abort();
         }
@@ -266,7 +278,7 @@ final class StateLifecycle implements Agent {
                 lastSnapshotIndex = restored.venue.getAppliedIndex();
                 restored.lastImageSize = extents.isEmpty()
                         ? null
-                        : new ImageSize(extents.getFirst().length(), restored.memory.getUsedBytes());
+                        : new ImageSize(extents.getFirst().length(), restored.memory.getUsedImageBytes());
                 scrubber.setImage(extents.isEmpty() ? null : extents.getFirst());
             }
             onLoaded.accept(result.check());
@@ -300,7 +312,12 @@ final class StateLifecycle implements Agent {
     private EngineState createState(StateMemory memory) {
         ReportStore store = new ReportStore(memory, allocator, disk, writeWorker, config.store());
         store.setClusterVersion(new ActiveVersion(memory)::getVersion);
-        return new EngineState(memory, store, listener, config.pipeline());
+        StoredHistory history = new StoredHistory(
+                store,
+                historyWorkers,
+                () -> new MessageBatch(disk, config.store().segmentSize(), HistoryStore.MAX_RECORDS_PER_READ),
+                listener::onHistoryRead);
+        return new EngineState(memory, store, history, listener, config);
     }
 
     private void setState(EngineState newState) {

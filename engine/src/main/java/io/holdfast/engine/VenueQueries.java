@@ -107,7 +107,7 @@ public final class VenueQueries {
     public long estimateImageBytes() {
         EngineState state = getState();
         return state.lastImageSize == null
-                ? state.memory.getAllocatedBytes()
+                ? state.memory.getRegionBytes()
                 : state.lastImageSize.estimateNextFileBytes(state.memory);
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -23,17 +24,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares pipelined engines with one that looks no order ahead, and so uses the ClOrdID index as a plain table. */
 class PipelineTest {
+    private static final int REPORT_BYTES_RESULT = 1;
+    private static final int CL_ORD_ID_COUNT_RESULT = 2;
     private static final PipelineConfig NO_LOOKAHEAD = new PipelineConfig(1, 1, 1, 1, 1, 1);
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void simulatedInterleavingsChangeNoByte(long seed) {
         List<byte[]> entries = new RandomLog(seed, 600).entries;
-        EngineConfig config = EngineConfig.forSimulation();
+        EngineConfig config = EngineConfig.forSimulation()
+                .withHistory(seed % 2 == 0 ? HistoryConfig.SMALL : HistoryConfig.PRODUCTION);
         PipelineConfig pipeline = new PipelineConfig(2 + (int) seed % 3, 8, 16, 1024, 1 << seed, 1);
 
         assertThat(runOnSimulator(entries, config.withPipeline(pipeline), seed))
                 .isEqualTo(runOnSimulator(entries, config.withPipeline(NO_LOOKAHEAD), 0));
+    }
+
+    /** The counts of ClOrdIDs in the state differ, and so do the checksums, which include each report's position in the store. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void evictionChangesNoReport(long seed) {
+        List<byte[]> entries = new RandomLog(seed, 800).entries;
+        EngineConfig config = EngineConfig.forSimulation();
+
+        List<Long> evicting = runOnSimulator(entries, config.withHistory(HistoryConfig.SMALL), seed);
+        List<Long> keeping = runOnSimulator(entries, config.withPipeline(NO_LOOKAHEAD), 0);
+
+        assertThat(evicting.get(REPORT_BYTES_RESULT)).isEqualTo(keeping.get(REPORT_BYTES_RESULT));
+        assertThat(evicting.get(CL_ORD_ID_COUNT_RESULT)).isLessThan(keeping.get(CL_ORD_ID_COUNT_RESULT));
     }
 
     /** Small groups make many hand-offs, few idle polls many wake-ups, and the largest ring outdated candidates. */

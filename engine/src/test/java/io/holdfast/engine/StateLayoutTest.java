@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.StateMemory;
-import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.snapshot.StateLayout;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.platform.DiskFile;
@@ -79,7 +78,8 @@ class StateLayoutTest {
                 new EngineFixture(1).node.getDisk(),
                 _ -> {},
                 EngineConfig.forSimulation().store());
-        return new EngineState(memory, store, new EngineListener() {}, PipelineConfig.SIMULATION)
+        StoredHistory history = new StoredHistory(store, _ -> _ -> {}, () -> null, _ -> {});
+        return new EngineState(memory, store, history, new EngineListener() {}, EngineConfig.forSimulation())
                 .memory.getRegionNames();
     }
 

@@ -9,6 +9,7 @@ import io.holdfast.config.SessionLimits;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftConfig;
+import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.loadgen.options.AuditSettings;
 import io.holdfast.loadgen.options.EngineQuirks;
 import io.holdfast.loadgen.options.LoadOptions;
@@ -168,7 +169,7 @@ final class SeedPlanner {
         MatcherOptions small = MatcherOptions.createForSimulation();
         RaftConfig.Sizes sizes = small.logSizes();
         return new MatcherOptions(
-                small.engineConfig(),
+                small.engineConfig().withHistory(seed % 4 == 0 ? HistoryConfig.PRODUCTION : HistoryConfig.SMALL),
                 new RaftConfig.Sizes(
                         sizes.maxEntryLength(),
                         sizes.cacheBytes(),

@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
+import io.holdfast.engine.matching.history.OrderHistory;
 import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
@@ -15,12 +16,19 @@ final class DropCopyStatus {
     /** A search is charged like a mass status, so that it cannot stall other firms. Passing another firm's session costs little. */
     private static final int SKIPPED_SESSIONS_PER_STEP = 100;
 
+    private static final int MAX_PREFETCHED_SESSION_COUNT = 256;
+    private static final int NO_SESSION = -1;
+
     private final MatchingState state;
     private final Orders orders;
     private final ClOrdIdResolver resolver;
     private final SweepScheduler sweeps;
     private final ReportWriter reports;
     private final IntPredicate isVenueDropCopy;
+
+    // The progress of restoreNamedOrders in the current request.
+    private int restoredSessionCount;
+    private int prefetchedSessionCount;
 
     DropCopyStatus(
             MatchingState state,
@@ -36,10 +44,50 @@ final class DropCopyStatus {
         this.isVenueDropCopy = isVenueDropCopy;
     }
 
+    /** Restores what {@link #answerRequest} looks up in the history. Returns false if it must be called again. */
+    boolean restoreNamedOrders(Request request) {
+        OrderHistory history = state.history;
+        if (!history.restoreOrderId(request.orderId, request.sessionId)) {
+            return false;
+        }
+        int ownerId = findOwnerByOrderId(request);
+        if (ownerId != NO_SESSION) {
+            return history.restoreClOrdId(ownerId, request.clOrdId, request.sessionId);
+        }
+        int sessionCount = sweeps.hasStatusCredit(request.sessionId) ? state.policies.getSessionCount() : 0;
+        for (; restoredSessionCount < sessionCount; restoredSessionCount++) {
+            if (isCopied(restoredSessionCount, request.sessionId)
+                    && !history.restoreClOrdId(restoredSessionCount, request.clOrdId, request.sessionId)) {
+                prefetchSessions(request, Math.min(sessionCount, restoredSessionCount + MAX_PREFETCHED_SESSION_COUNT));
+                return false;
+            }
+        }
+        restoredSessionCount = 0;
+        prefetchedSessionCount = 0;
+        return true;
+    }
+
+    private void prefetchSessions(Request request, int endSessionId) {
+        prefetchedSessionCount = Math.max(prefetchedSessionCount, restoredSessionCount);
+        for (; prefetchedSessionCount < endSessionId; prefetchedSessionCount++) {
+            if (isCopied(prefetchedSessionCount, request.sessionId)) {
+                state.history.prefetchClOrdId(prefetchedSessionCount, request.clOrdId, request.sessionId);
+            }
+        }
+    }
+
+    /** Returns the copied session whose order has the request's OrderID, if that is of today, or NO_SESSION. */
+    private int findOwnerByOrderId(Request request) {
+        int order = state.heldCancelTargets.findTodaysOrder(request.orderId);
+        return order != 0 && isCopied(orders.getSessionId(order), request.sessionId)
+                ? orders.getSessionId(order)
+                : NO_SESSION;
+    }
+
     void answerRequest(Request request) {
-        int todaysOrder = state.heldCancelTargets.findTodaysOrder(request.orderId);
-        if (todaysOrder != 0 && isCopied(orders.getSessionId(todaysOrder), request.sessionId)) {
-            answerFromSessions(request, new int[] {orders.getSessionId(todaysOrder)}, /* isOrderIdKnown= */ true);
+        int ownerId = findOwnerByOrderId(request);
+        if (ownerId != NO_SESSION) {
+            answerFromSessions(request, new int[] {ownerId}, /* isOrderIdKnown= */ true);
             return;
         }
         int sessionCount = state.policies.getSessionCount();

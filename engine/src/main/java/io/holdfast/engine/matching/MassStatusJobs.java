@@ -8,6 +8,7 @@ import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.collections.IntHashSet;
 
 /** Each session's queue of unanswered mass status and SecurityList requests. A job is one request and the progress of its answer. */
 final class MassStatusJobs extends RecordPool {
@@ -49,6 +50,9 @@ final class MassStatusJobs extends RecordPool {
     /** By session: how many of its first jobs a storage budget has refused. */
     private final LongTable refusedJobCounts;
 
+    /** A cache of the sessions whose queue is not empty. */
+    private final IntHashSet sessionsWithJobs = new IntHashSet();
+
     private final MatchingState state;
     private final TextPool texts;
 
@@ -58,6 +62,16 @@ final class MassStatusJobs extends RecordPool {
         this.refusedJobCounts = new LongTable(memory, "matching.statusQueues.refused", 1);
         this.state = state;
         this.texts = state.texts;
+        for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
+            if (getJobCount(sessionId) != 0) {
+                sessionsWithJobs.add(sessionId);
+            }
+        }
+    }
+
+    /** The caller must not change the result. */
+    IntHashSet getSessionsWithJobs() {
+        return sessionsWithJobs;
     }
 
     int getJobCount(int sessionId) {
@@ -88,6 +102,7 @@ final class MassStatusJobs extends RecordPool {
         putInt(job, ATTRIBUTES, state.attributes.addAttributes(request.attributes));
         if (queues.addInt(sessionId, JOB_COUNT, 1) == 1) {
             queues.putInt(sessionId, FIRST_JOB, job);
+            sessionsWithJobs.add(sessionId);
         } else {
             putInt(queues.getInt(sessionId, LAST_JOB), NEXT_JOB, job);
         }
@@ -97,7 +112,9 @@ final class MassStatusJobs extends RecordPool {
     void removeFirstJob(int sessionId) {
         int job = getFirstJob(sessionId);
         queues.putInt(sessionId, FIRST_JOB, getInt(job, NEXT_JOB));
-        queues.addInt(sessionId, JOB_COUNT, -1);
+        if (queues.addInt(sessionId, JOB_COUNT, -1) == 0) {
+            sessionsWithJobs.remove(sessionId);
+        }
         queues.addInt(sessionId, ABORTED_JOB_COUNT, isFirstJobAborted(sessionId) ? -1 : 0);
         if (isFirstJobRefused(sessionId)) {
             refusedJobCounts.addValue(sessionId, 0, -1);

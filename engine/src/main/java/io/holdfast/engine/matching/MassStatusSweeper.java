@@ -12,6 +12,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Answers each session's mass status and SecurityList requests in turn. A report shows its order's state when it is written. A request
@@ -84,6 +85,24 @@ final class MassStatusSweeper {
         return hasWork(sessionId) ? jobs.getInt(jobs.getFirstJob(sessionId), SELECTED_ORDER) : 0;
     }
 
+    /** Tells whether any session's first job points at a closed order of {@code ownerSessionId}. */
+    boolean pointsAtClosedOrder(int ownerSessionId) {
+        for (IntHashSet.IntIterator sessions = jobs.getSessionsWithJobs().iterator(); sessions.hasNext(); ) {
+            int sessionId = sessions.nextValue();
+            if (isClosedOrderOf(ownerSessionId, getCursor(sessionId))
+                    || isClosedOrderOf(ownerSessionId, getSelectedOrder(sessionId))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isClosedOrderOf(int sessionId, int order) {
+        return state.orders.isAllocated(order)
+                && !state.orders.isOpen(order)
+                && state.orders.getSessionId(order) == sessionId;
+    }
+
     /** Visits one order, or ends the first job. Requires {@link #hasWork}. */
     void sweepNextOrder(int sessionId) {
         int job = jobs.getFirstJob(sessionId);
@@ -123,7 +142,7 @@ final class MassStatusSweeper {
         return hasCredit;
     }
 
-    private boolean hasCredit(int sessionId) {
+    boolean hasCredit(int sessionId) {
         long reportCount =
                 BURST_REPORT_COUNT + (long) BURST_REPORTS_PER_ORDER * state.sessionOrders.getOrderCount(sessionId);
         return credits.getCredit(sessionId, reportCount * (1 + STEPS_PER_REPORT), reports.getTimestamp()) > 0;

@@ -4,6 +4,9 @@ import io.holdfast.engine.budget.StorageQuota;
 import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
 import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
 import io.holdfast.engine.matching.feed.FeedSessions;
+import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.engine.matching.history.HistoryStore;
+import io.holdfast.engine.matching.history.OrderHistory;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.OpenOrderSampler;
 import io.holdfast.engine.matching.order.Request;
@@ -25,6 +28,7 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic matching state machine: the same calls on the same {@link StateMemory} give the same reports.
@@ -58,6 +62,7 @@ public final class MatchingEngine {
     private final RequestPrefetcher prefetcher;
     private final RequestStages stages;
     private final Request groupRequest = new Request();
+    private final Request laterRequest = new Request();
     private final Request heldRequest = new Request();
     private final Request version2HeldRequest = new Request();
     private final int quantum;
@@ -65,17 +70,33 @@ public final class MatchingEngine {
     private Request request = groupRequest;
     private boolean isRequestUnanswered;
 
+    /** The group of {@link #groupRequest}, until the reads for its requests after {@link #groupIndex} have started. */
+    private @Nullable RequestGroup unreadGroup;
+
+    private int groupIndex;
+
     /** {@code memory} is new or restored from a snapshot. */
-    public MatchingEngine(StateMemory memory, ReportSink sink, PipelineConfig pipeline) {
-        this(memory, sink, pipeline, WorkLimits.PRODUCTION);
+    public MatchingEngine(
+            StateMemory memory,
+            ReportSink sink,
+            PipelineConfig pipeline,
+            HistoryConfig historyConfig,
+            HistoryStore historyStore) {
+        this(memory, sink, pipeline, historyConfig, historyStore, WorkLimits.PRODUCTION);
     }
 
-    MatchingEngine(StateMemory memory, ReportSink sink, PipelineConfig pipeline, WorkLimits limits) {
+    MatchingEngine(
+            StateMemory memory,
+            ReportSink sink,
+            PipelineConfig pipeline,
+            HistoryConfig historyConfig,
+            HistoryStore historyStore,
+            WorkLimits limits) {
         this.sink = sink;
         stages = new RequestStages(memory, pipeline);
         quota = new StorageQuota(memory, sink::countRetainedReports);
         quantum = limits.quantum();
-        state = new MatchingState(memory, limits.minDeepOrderCount(), stages);
+        state = new MatchingState(memory, limits.minDeepOrderCount(), stages, historyConfig, historyStore);
         reports = new ReportWriter(
                 state.rules, state.orders, state.instruments, state.counters, state.hours, state.bands, sink);
         OrderCloser closer = new OrderCloser(state, reports);
@@ -181,6 +202,8 @@ public final class MatchingEngine {
     public Request loadRequest(RequestGroup group, int index) {
         requireFinishedRequest();
         group.loadRequest(index, state.instruments, groupRequest);
+        unreadGroup = group;
+        groupIndex = index;
         return groupRequest;
     }
 
@@ -311,12 +334,51 @@ public final class MatchingEngine {
             if (mayBeLimitedByUnsweptNotional() && sweeps.trySweepForFirmLimit(request)) {
                 return false;
             }
+            if (!handler.restoreNamedOrders(request)) {
+                prefetchLaterRequests();
+                return false;
+            }
             isRequestUnanswered = false;
             handler.handleRequest(request);
         }
         matcher.matchTaker(quantum);
         commands.overtakenMassCancel.cancelOrders(request, quantum);
-        return !matcher.hasTaker() && !commands.overtakenMassCancel.isRunning();
+        if (matcher.hasTaker() || commands.overtakenMassCancel.isRunning()) {
+            return false;
+        }
+        evictOrdersIfDue(request.sessionId);
+        return true;
+    }
+
+    /** While one request waits for the history, the reads for the rest of its group run beside that. */
+    private void prefetchLaterRequests() {
+        RequestGroup group = unreadGroup;
+        if (group == null || request != groupRequest || state.history.isLoading()) {
+            return;
+        }
+        unreadGroup = null;
+        for (int index = groupIndex + 1; index < group.getSize(); index++) {
+            if (group.getTemplateId(index) == OrderRequestDecoder.TEMPLATE_ID) {
+                group.loadRequest(index, state.instruments, laterRequest);
+                if (state.policies.isDefined(laterRequest.sessionId)) {
+                    state.history.prefetchNamedOrders(laterRequest);
+                }
+            }
+        }
+    }
+
+    private void evictOrdersIfDue(int sessionId) {
+        if (state.rules.evictsFinishedOrders()
+                && state.policies.isDefined(sessionId)
+                && state.history.countRequest(sessionId)
+                && state.clOrdIdChains.isComplete()
+                && sweeps.allowsEviction(sessionId)) {
+            state.history.evictOrders(sessionId);
+        }
+    }
+
+    public OrderHistory getHistory() {
+        return state.history;
     }
 
     /**
@@ -369,6 +431,7 @@ public final class MatchingEngine {
     public void closeDay() {
         long previousBarrier = state.counters.getEndOfDayBarrier();
         state.counters.startNextDay();
+        state.history.closeDay(state.policies.getSessionCount());
         state.instruments.closeDay();
         state.bookEvents.onDayClosed();
         state.heldCancelTargets.dropIndexes();
@@ -427,15 +490,16 @@ public final class MatchingEngine {
      * finished orders follow, latest first.
      *
      * @param cursor 0 to start, then the previous result
-     * @return 0 at the end
+     * @return 0 at the end, or {@code cursor} if the next order is being read from the history or does not fit
      */
     public long scanOpenOrders(int sessionId, long cursor, int maxReportCount, long timestampNs, ReportSink target) {
         return scanner.scanOpenOrders(sessionId, cursor, maxReportCount, timestampNs, target);
     }
 
-    /** Lists the order that uses the ClOrdID in the padded SBE text {@code clOrdIdField}, as {@link #scanOpenOrders} would. */
-    public void listOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
-        scanner.listOrder(sessionId, clOrdIdField, timestampNs, target);
+    /** Lists the order that uses the ClOrdID in the padded SBE text {@code clOrdIdField}, as {@link #scanOpenOrders} would.
+     * Returns false while that is being read from the history. */
+    public boolean tryListOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
+        return scanner.tryListOrder(sessionId, clOrdIdField, timestampNs, target);
     }
 
     /** Tells whether {@link #scanOpenOrders} lists the finished orders and every ClOrdID of an order. */

@@ -9,6 +9,7 @@ import io.holdfast.engine.matching.bulk.CancelBarriers;
 import io.holdfast.engine.matching.bulk.SelfTradeCancels;
 import io.holdfast.engine.matching.bulk.SweepQueue;
 import io.holdfast.engine.matching.clordid.ClOrdIdChains;
+import io.holdfast.engine.matching.clordid.ClOrdIdMover;
 import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
 import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
 import io.holdfast.engine.matching.clordid.ClOrdIds;
@@ -19,9 +20,14 @@ import io.holdfast.engine.matching.controls.Firms;
 import io.holdfast.engine.matching.controls.SessionPolicies;
 import io.holdfast.engine.matching.controls.TradingHours;
 import io.holdfast.engine.matching.feed.BookEvents;
+import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.engine.matching.history.HistoryStore;
+import io.holdfast.engine.matching.history.OrderHistory;
+import io.holdfast.engine.matching.history.OrderTables;
 import io.holdfast.engine.matching.order.Counters;
 import io.holdfast.engine.matching.order.LostOrderIds;
 import io.holdfast.engine.matching.order.MatchingRules;
+import io.holdfast.engine.matching.order.OrderIdTable;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.engine.matching.order.SessionRecord;
@@ -62,8 +68,14 @@ final class MatchingState {
     final DepthIndex depthIndex;
     final MatchingRules rules;
     final BookEvents bookEvents;
+    final OrderHistory history;
 
-    MatchingState(StateMemory memory, int minDeepOrderCount, RequestStages stages) {
+    MatchingState(
+            StateMemory memory,
+            int minDeepOrderCount,
+            RequestStages stages,
+            HistoryConfig historyConfig,
+            HistoryStore historyStore) {
         TextPool clOrdIdTexts = new TextPool(memory, "matching.clOrdIds.texts");
         RecordTable sessionRecords = new RecordTable(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
         levels = new PriceLevels(memory);
@@ -85,12 +97,21 @@ final class MatchingState {
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
         bookEvents = new BookEvents(memory, orders, instruments, hours.isOpen());
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters, bookEvents);
-        heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters);
+        OrderIdTable orderIds = new OrderIdTable(memory.getCacheMemory(), orders, counters);
+        heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters, orderIds, rules);
         lostOrderIds = new LostOrderIds(memory);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue, bookEvents);
+        ClOrdIdMover mover =
+                new ClOrdIdMover(clOrdIds, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders);
+        history = new OrderHistory(
+                memory,
+                historyConfig,
+                historyStore,
+                new OrderTables(
+                        counters, orders, sessionOrders, orderIds, heldCancelTargets, clOrdIds, mover, depthIndex));
     }
 
     ClOrdIdResolver createResolver(ClOrdIdResolver.BarrierApplier barrierApplier) {

@@ -2,11 +2,13 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.clordid.ClOrdIds;
 import io.holdfast.engine.matching.clordid.RefusedClOrdIds;
+import io.holdfast.engine.matching.history.HistoryLister;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.report.ReportSink;
 import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.sbe.Reason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a session's open orders page by page without changing state. A cursor is an order's handle and the reclaimer's
@@ -18,6 +20,9 @@ import io.holdfast.protocol.sbe.Reason;
  *
  * <p>An order is listed again for each of its other ClOrdIDs, with that as its OrigClOrdID. A cursor inside such a chain is
  * negative, and has the next ClOrdID's handle in place of all but the lowest bit of the generation.
+ *
+ * <p>Once orders are evicted, a handle may be reused at any time. The low bits of the OrderID then replace the generation, or inside
+ * a chain the order's handle. The evicted orders follow last, and a cursor among them has HISTORY_BIT and a record number.
  */
 final class OpenOrderScanner {
     private static final int HANDLE_BITS = 31;
@@ -25,11 +30,14 @@ final class OpenOrderScanner {
     /** Above every order handle, because each order takes two of the 2^31 words of ClOrdID texts. */
     private static final int FINISHED_BIT = 1 << 30;
 
+    private static final long HISTORY_BIT = 1L << HANDLE_BITS;
+
     private final MatchingState state;
     private final Orders orders;
     private final MemoryReclaimer reclaimer;
     private final ReportWriter reports;
     private final Text clOrdIdText = new Text();
+    private @Nullable EvictedOrderWriter evictedOrderWriter;
 
     OpenOrderScanner(MatchingState state, MemoryReclaimer reclaimer, ReportWriter reports) {
         this.state = state;
@@ -45,11 +53,17 @@ final class OpenOrderScanner {
         if (cursor < 0 && cursor >= -RefusedClOrdIds.SLOT_COUNT) {
             return scanRefusedClOrdIds(sessionId, -cursor, maxOrderCount, timestampNs, target);
         }
+        if (cursor > 0 && (cursor & HISTORY_BIT) != 0) {
+            return scanHistory(sessionId, (int) (cursor >>> Integer.SIZE), maxOrderCount, timestampNs, target);
+        }
         boolean isFinished = (cursor & FINISHED_BIT) != 0;
-        int order = (int) cursor & (FINISHED_BIT - 1);
         int clOrdId = cursor < 0 ? (int) (cursor >>> HANDLE_BITS) & Integer.MAX_VALUE : 0;
-        if (cursor != toCursor(isFinished, order, clOrdId)
-                || !orders.isAllocated(order)
+        boolean evictsOrders = state.rules.evictsFinishedOrders();
+        int order = evictsOrders && clOrdId != 0 ? state.clOrdIds.getOrder(clOrdId) : (int) cursor & (FINISHED_BIT - 1);
+        if (!orders.isAllocated(order)
+                || cursor != toCursor(isFinished, order, clOrdId)
+                // The forward link of a closed order may lead to an evicted one.
+                || (!isFinished && !orders.isOpen(order) && state.history.hasRecords(sessionId))
                 || (orders.getOrderId(order) == 0 && !isFinished)
                 || (clOrdId != 0 && state.clOrdIds.getOrder(clOrdId) != order)) {
             order = getFirstOrder(sessionId, isFinished);
@@ -63,8 +77,11 @@ final class OpenOrderScanner {
                 isFinished = true;
                 order = getFirstOrder(sessionId, isFinished);
             }
-            if (order == 0 || count >= maxOrderCount) {
-                return order == 0 ? 0 : toCursor(isFinished, order, clOrdId);
+            if (order == 0) {
+                return state.history.hasRecords(sessionId) ? toHistoryCursor(HistoryLister.START) : 0;
+            }
+            if (count >= maxOrderCount) {
+                return toCursor(isFinished, order, clOrdId);
             }
             if (!mayBeInList(sessionId, isFinished, order)) {
                 order = getFirstOrder(sessionId, isFinished);
@@ -80,14 +97,47 @@ final class OpenOrderScanner {
         }
     }
 
-    void listOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
+    boolean tryListOrder(int sessionId, byte[] clOrdIdField, long timestampNs, ReportSink target) {
         ClOrdIds clOrdIds = state.clOrdIds;
         clOrdIdText.decodeField(clOrdIdField, 0, Text.MAX_LENGTH);
         int clOrdId = clOrdIds.findClOrdId(sessionId, clOrdIdText, clOrdIds.computeHash(sessionId, clOrdIdText));
         int order = clOrdIds.getOrder(clOrdId);
         if (order != 0 && !clOrdIds.isReleased(clOrdId)) {
             listChainItem(order, clOrdId == orders.getClOrdId(order) ? 0 : clOrdId, timestampNs, target);
+            return true;
         }
+        return !state.history.hasRecords(sessionId)
+                || (!state.history.isLoading()
+                        && state.history
+                                .getLister()
+                                .tryListOrder(
+                                        sessionId,
+                                        clOrdIdText,
+                                        clOrdIds.computeLongHash(sessionId, clOrdIdText),
+                                        createOrderConsumer(timestampNs, target)));
+    }
+
+    private long scanHistory(int sessionId, int record, int maxOrderCount, long timestampNs, ReportSink target) {
+        if (!state.history.hasRecords(sessionId)) {
+            return 0;
+        }
+        int nextRecord = state.history.isLoading()
+                ? record
+                : state.history
+                        .getLister()
+                        .listOrders(sessionId, record, maxOrderCount, createOrderConsumer(timestampNs, target));
+        return nextRecord == HistoryLister.END ? 0 : toHistoryCursor(nextRecord);
+    }
+
+    private HistoryLister.OrderConsumer createOrderConsumer(long timestampNs, ReportSink target) {
+        EvictedOrderWriter writer = evictedOrderWriter == null ? new EvictedOrderWriter(state) : evictedOrderWriter;
+        evictedOrderWriter = writer;
+        return (sessionId, order, accepted, alias, reason) ->
+                writer.describeOrder(sessionId, order, accepted, alias, reason, timestampNs, target);
+    }
+
+    private static long toHistoryCursor(int record) {
+        return (long) record << Integer.SIZE | HISTORY_BIT;
     }
 
     private int getFirstOrder(int sessionId, boolean isFinished) {
@@ -128,7 +178,8 @@ final class OpenOrderScanner {
         if (used == clOrdId) {
             reports.describeOrder(order, clOrdIdText, Reason.NONE, timestampNs, target);
         } else if ((clOrdIds.getOrder(used) == 0 || (clOrdIds.isReleased(used) && !state.rules.isVersion4Active()))
-                && clOrdIds.findClOrdId(sessionId, clOrdIdText, ClOrdIds.toReusableHash(hash)) == clOrdId) {
+                && clOrdIds.findClOrdId(sessionId, clOrdIdText, ClOrdIds.toReusableHash(hash)) == clOrdId
+                && !clOrdIds.isShadowed(clOrdId, ClOrdIds.toReusableHash(hash))) {
             reports.describeOrder(order, clOrdIdText, Reason.EXPIRED, timestampNs, target);
         }
     }
@@ -148,6 +199,13 @@ final class OpenOrderScanner {
     }
 
     private long toCursor(boolean isFinished, int order, int clOrdId) {
+        if (state.rules.evictsFinishedOrders()) {
+            long orderIdBits = orders.getOrderId(order) & (FINISHED_BIT - 1);
+            return (isFinished ? FINISHED_BIT : 0)
+                    | (clOrdId == 0
+                            ? orderIdBits << Integer.SIZE | order
+                            : Long.MIN_VALUE | (long) clOrdId << HANDLE_BITS | orderIdBits);
+        }
         long generation = reclaimer.getGeneration();
         long highBits = clOrdId == 0
                 ? generation << Integer.SIZE

@@ -65,9 +65,7 @@ final class OrderCommands {
             }
             refuseUpdate(request, 0, reason);
         } else {
-            if (state.rules.isVersion3Active()) {
-                state.heldCancelTargets.onOrderAccepted(order, orderId);
-            }
+            state.heldCancelTargets.onOrderAccepted(order, orderId);
             state.firms.addOrder(request.sessionId, order);
             reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
             matcher.setTaker(request.sessionId, order, instrument);

@@ -49,6 +49,15 @@ final class RequestHandler {
         clOrdIds = state.clOrdIds;
     }
 
+    /** Must return true before {@link #handleRequest}. Until then it waits for the disk, and must be called again. */
+    boolean restoreNamedOrders(Request request) {
+        return state.history.isEmpty()
+                || (state.history.restoreNamedOrders(request)
+                        && (request.type != RequestType.STATUS
+                                || !isDropCopyQuery(request)
+                                || dropCopyStatus.restoreNamedOrders(request)));
+    }
+
     void handleRequest(Request request) {
         switch (request.type) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL -> handleUpdate(request);
@@ -123,9 +132,7 @@ final class RequestHandler {
 
     /** It ignores a gateway's refusal, whose 39=8 would be false for a live order and no cheaper than the truth. */
     private void handleStatus(Request request) {
-        if (state.policies.isDropCopy(request.sessionId)
-                && !request.isTruncated
-                && state.rules.answersDropCopyQueries()) {
+        if (isDropCopyQuery(request)) {
             dropCopyStatus.answerRequest(request);
             return;
         }
@@ -135,6 +142,12 @@ final class RequestHandler {
         } else {
             reportStatus(request, order);
         }
+    }
+
+    private boolean isDropCopyQuery(Request request) {
+        return state.policies.isDropCopy(request.sessionId)
+                && !request.isTruncated
+                && state.rules.answersDropCopyQueries();
     }
 
     private void handleMassStatus(Request request) {

@@ -116,6 +116,7 @@ final class RequestPrefetcher {
         nodeRecords.prefetchRecords(group.bookVisits.books, 2 * group.bookVisits.count, queue);
         state.clOrdIds.prefetchSessions(group.getSessionIds(), group.size, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
+        state.history.prefetchGroup(group, queue);
         orders.prefetchNewOrders(group.size / 2 + 1, queue);
     }
 

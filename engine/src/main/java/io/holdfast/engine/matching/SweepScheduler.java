@@ -62,6 +62,16 @@ final class SweepScheduler {
         return true;
     }
 
+    /** Tells whether no pending sweep can reach a closed order of the session. */
+    boolean allowsEviction(int sessionId) {
+        return !isClosed(cancelSweeper.getCursor(sessionId)) && !statusSweeper.pointsAtClosedOrder(sessionId);
+    }
+
+    /** Tells whether {@link #tryChargeStatusSteps} would succeed. */
+    boolean hasStatusCredit(int sessionId) {
+        return statusSweeper.hasCredit(sessionId);
+    }
+
     void startMassStatus(Request request, int instrumentIndex) {
         statusSweeper.addJob(request, instrumentIndex);
         startSweep(request.sessionId);

@@ -31,6 +31,8 @@ public final class VenueControls {
     public void suspendTrading(long lastEntryTimeNs, long lastUsedId) {
         state.counters.raiseIds(lastUsedId);
         state.heldCancelTargets.dropIndexes();
+        state.history.onOrderIdsSkipped();
+        state.heldCancelTargets.dropIndexes();
         if (getDataLossTimeNs() == 0) {
             setDataLossTimeNs(Math.max(1, lastEntryTimeNs));
         }

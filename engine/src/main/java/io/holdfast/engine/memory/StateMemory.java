@@ -35,6 +35,12 @@ public final class StateMemory {
         return regionsByName.computeIfAbsent(name, _ -> new PagedRegion(allocator, name));
     }
 
+    /** Frees a region of the {@linkplain #getCacheMemory cache memory}. Its name then gives a new one. */
+    public void removeRegion(String name) {
+        getRegion(name).clear();
+        regionsByName.remove(name);
+    }
+
     /** Returns the names in the order of the region indexes that a {@link PageSink} receives. */
     public List<String> getRegionNames() {
         return List.copyOf(regionsByName.keySet());
@@ -72,9 +78,13 @@ public final class StateMemory {
 
     /** Returns the allocated bytes that no pool can reuse. */
     public long getUsedBytes() {
-        long freeBytes =
-                freeByteSources.stream().mapToLong(LongSupplier::getAsLong).sum();
-        return getRegionBytes() - freeBytes + (cacheMemory == null ? 0 : cacheMemory.getUsedBytes());
+        return getUsedImageBytes() + (cacheMemory == null ? 0 : cacheMemory.getUsedBytes());
+    }
+
+    /** Returns the part of {@link #getUsedBytes} that a snapshot holds. */
+    public long getUsedImageBytes() {
+        return getRegionBytes()
+                - freeByteSources.stream().mapToLong(LongSupplier::getAsLong).sum();
     }
 
     /** Starts a capture without copying a page. The previous one must be complete or aborted. */
@@ -98,11 +108,13 @@ public final class StateMemory {
     /** Returns the part of the allocated memory that even a nearly empty state has: up to 128 KiB of each region. */
     public long getFixedBytes() {
         return regionsByName.values().stream()
-                .mapToLong(region -> Math.min(region.getAllocatedBytes(), FIXED_REGION_BYTES))
-                .sum();
+                        .mapToLong(region -> Math.min(region.getAllocatedBytes(), FIXED_REGION_BYTES))
+                        .sum()
+                + (cacheMemory == null ? 0 : cacheMemory.getFixedBytes());
     }
 
-    private long getRegionBytes() {
+    /** Returns the part of {@link #getAllocatedBytes} that a snapshot holds. */
+    public long getRegionBytes() {
         return regionsByName.values().stream()
                 .mapToLong(PagedRegion::getAllocatedBytes)
                 .sum();

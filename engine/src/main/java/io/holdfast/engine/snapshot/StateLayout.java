@@ -23,7 +23,7 @@ public final class StateLayout {
     private static final Region UNRELEASED_REGION = new Region(1, ClusterVersion.LATEST);
 
     /** The layout of this release. Its migrations and removals are appended here. */
-    public static final StateLayout CURRENT = new StateLayout();
+    public static final StateLayout CURRENT = new StateLayout().withRemoval("matching.ordersById", ClusterVersion.V5);
 
     private final Map<String, Region> regions = new TreeMap<>();
     private final Map<String, List<RegionMigration>> migrations = new TreeMap<>();
@@ -81,6 +81,10 @@ public final class StateLayout {
                 matching.supersededBarriers.sessions matching.positions.excessSeqNums matching.clOrdIds.displaced
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "feed.session");
+        addRegions(new Region(1, ClusterVersion.V5), """
+                history.header history.sessions history.restored history.shadowed-clordids
+                history.index history.index.pages history.index.pending
+                """);
         addRegions(new Region(1, ClusterVersion.V5), "commit-delays");
         addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers");
     }

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.engine.matching.stage.RequestDecoder;
 import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.memory.MemoryCapture;
@@ -25,6 +26,7 @@ import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -60,7 +62,10 @@ public final class MatchingFixture {
     /** Runs between the decode stage and the match stage of each request. */
     public Runnable afterDecoding = () -> {};
 
+    final HeapHistoryStore historyStore = new HeapHistoryStore();
+
     private final WorkLimits limits;
+    private final HistoryConfig historyConfig;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2048]);
     private final byte[] requestBytes = new byte[buffer.capacity()];
     private final PrefetchQueue prefetchQueue = new PrefetchQueue(MatchingEngine.MAX_PREFETCH_LINE_COUNT);
@@ -80,7 +85,12 @@ public final class MatchingFixture {
     }
 
     public MatchingFixture(WorkLimits limits, int clusterVersion) {
+        this(limits, clusterVersion, HistoryConfig.PRODUCTION);
+    }
+
+    MatchingFixture(WorkLimits limits, int clusterVersion, HistoryConfig historyConfig) {
         this.limits = limits;
+        this.historyConfig = historyConfig;
         engine = createEngine();
         activateVersion(clusterVersion);
         for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
@@ -188,10 +198,7 @@ public final class MatchingFixture {
     }
 
     void applyRequest(TestRequest request, Consumer<MutableDirectBuffer> corruption) {
-        request.encodeRequest(
-                new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()),
-                ++inboundSeqNum,
-                orderIdsByNumber.getOrDefault(request.orderNumber, -1L));
+        encodeRequest(request);
         corruption.accept(buffer);
         buffer.getBytes(0, requestBytes);
         RequestDecoder decoder = engine.getStages().getDecoder();
@@ -202,9 +209,41 @@ public final class MatchingFixture {
         engine.startGroup(engine.getStages().takeGroup(() -> false), prefetchQueue);
         engine.getStages().startRequest(group, 0);
         engine.loadRequest(group, 0);
-        for (boolean isFinished = engine.applyLoadedRequest(++timestampNs); !isFinished; resumeCount++) {
+        finishRequest(engine.applyLoadedRequest(++timestampNs));
+    }
+
+    /** The broker sent the request {@code age} messages ago. */
+    void applyHeldRequest(TestRequest request, int age, long maxOrderId, long noticeOrderId, boolean precedesClose) {
+        encodeRequest(request);
+        OrderRequestDecoder decoder =
+                new OrderRequestDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        finishRequest(engine.applyHeldRequest(
+                decoder,
+                Math.max(1, inboundSeqNum - age),
+                maxOrderId,
+                noticeOrderId,
+                precedesClose,
+                !precedesClose,
+                ++timestampNs));
+    }
+
+    private void encodeRequest(TestRequest request) {
+        request.encodeRequest(
+                new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()),
+                ++inboundSeqNum,
+                orderIdsByNumber.getOrDefault(request.orderNumber, -1L));
+    }
+
+    private void finishRequest(boolean isFinishedAtOnce) {
+        for (boolean isFinished = isFinishedAtOnce; !isFinished; resumeCount++) {
+            advanceHistory();
             isFinished = engine.resumeRequest();
         }
+    }
+
+    private void advanceHistory() {
+        historyStore.completeRead();
+        engine.getHistory().continueLoading();
     }
 
     List<TestReport> runBackgroundStep() {
@@ -221,6 +260,7 @@ public final class MatchingFixture {
 
     /** Adds one page of open orders to {@code page} and returns the next cursor. */
     public long scanPage(int sessionId, long cursor, int pageSize, List<TestReport> page) {
+        advanceHistory();
         return engine.scanOpenOrders(
                 sessionId,
                 cursor,
@@ -256,6 +296,7 @@ public final class MatchingFixture {
         while (!capture.isComplete()) {
             capture.scanPage();
         }
+        historyStore.cancelReads();
         memory = copy;
         engine = createEngine();
     }
@@ -284,7 +325,8 @@ public final class MatchingFixture {
     }
 
     private MatchingEngine createEngine() {
-        return new MatchingEngine(memory, this::onReport, PipelineConfig.SIMULATION, limits);
+        return new MatchingEngine(
+                memory, this::onReport, PipelineConfig.SIMULATION, historyConfig, historyStore, limits);
     }
 
     private void onReport(int sessionId, DirectBuffer encoded, int offset, int length) {

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.stage.RequestStages;
 import io.holdfast.engine.memory.StateMemory;
@@ -19,7 +20,12 @@ class RequestPositionsTest {
     @CsvSource({"1, 5", "1, 4294967295", "1, 4294967296", "1, 281474976710655", "600000000, 5"})
     void ordersRequestsOfAnyEpochAndSequenceNumber(int epoch, long seqNum) {
         StateMemory memory = StateMemory.onHeap(4096);
-        MatchingState state = new MatchingState(memory, 1, new RequestStages(memory, PipelineConfig.SIMULATION));
+        MatchingState state = new MatchingState(
+                memory,
+                1,
+                new RequestStages(memory, PipelineConfig.SIMULATION),
+                HistoryConfig.PRODUCTION,
+                new HeapHistoryStore());
         state.rules.getVersion().raiseVersion(ClusterVersion.V4);
         Request request = new Request();
         request.isHeld = true;

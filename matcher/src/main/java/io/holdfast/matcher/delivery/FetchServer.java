@@ -79,7 +79,11 @@ final class FetchServer {
             return tryStartResend(gateway, fetch);
         } else {
             fetchOpenOrders.wrapAndApplyHeader(fetch, 0, headerDecoder);
-            sendResponse(gateway, response, 0, engine.getReports().encodeOpenOrders(fetchOpenOrders, response, 0));
+            int length = engine.getReports().encodeOpenOrders(fetchOpenOrders, response, 0);
+            if (length == 0) {
+                return false;
+            }
+            sendResponse(gateway, response, 0, length);
         }
         return true;
     }

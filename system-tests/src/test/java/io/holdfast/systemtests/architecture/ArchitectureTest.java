@@ -118,6 +118,7 @@ class ArchitectureTest {
                 "engine.matching: controls: order table",
                 "engine.matching: stage: book order table",
                 "engine.matching: clordid: order stage table",
+                "engine.matching: history: book clordid order stage table",
                 "engine.matching: feed: book order table",
                 "engine.matching: bulk: book feed order table",
                 "engine.matching: report: book controls order table",

@@ -21,6 +21,12 @@ public final class DepthIndex {
     private static final int POSITION = 8;
     private static final int COUNTED_QUANTITY = 12;
 
+    // The fields of a record in listLinks.
+    /** The highest OrderID from the record to the end of its list, or a higher one that has left the list. */
+    private static final int NEWEST_ORDER_ID = 0;
+
+    private static final int PREVIOUS_IN_LIST = 8;
+
     /** Records exist for blocks of 2^6 consecutive order handles. */
     private static final int BLOCK_BITS = 6;
 
@@ -35,8 +41,7 @@ public final class DepthIndex {
 
     private final RecordTable records;
 
-    /** For each record, the order with the highest OrderID from there to the end of its list. */
-    private final RecordTable newestOrders;
+    private final RecordTable listLinks;
 
     private final RecordTable blocks;
     private final Orders orders;
@@ -56,7 +61,7 @@ public final class DepthIndex {
             Barriers barriers) {
         this.tries = new QuantityTries(cacheMemory);
         this.records = new RecordTable(cacheMemory, "matching.depth.orders", RECORD_SIZE);
-        this.newestOrders = new RecordTable(cacheMemory, "matching.depth.newestOrders", Integer.BYTES);
+        this.listLinks = new RecordTable(cacheMemory, "matching.depth.listLinks", RECORD_SIZE);
         this.blocks = new RecordTable(cacheMemory, "matching.depth.blocks", Integer.BYTES);
         this.orders = orders;
         this.instruments = instruments;
@@ -135,6 +140,30 @@ public final class DepthIndex {
         }
     }
 
+    /** Must precede the reuse of a closed order's handle, because a list keeps it until its next pass. */
+    public void removeClosedOrder(int sessionId, int order) {
+        BookDepth depth = findOrderDepth(order);
+        if (depth == null || records.getInt(findOrCreateRecord(order), GENERATION) != depth.generation) {
+            return;
+        }
+        int record = findOrCreateRecord(order);
+        int listKey = toPairKey(sessionId, orders.isGoodTillCancel(order));
+        int previousOrder = listLinks.getInt(record, PREVIOUS_IN_LIST);
+        int nextOrder = records.getInt(record, NEXT_IN_LIST);
+        records.putInt(record, GENERATION, 0);
+        depth.listLengths.decrementAndGet(listKey);
+        if (nextOrder != 0) {
+            listLinks.putInt(findOrCreateRecord(nextOrder), PREVIOUS_IN_LIST, previousOrder);
+        }
+        if (previousOrder != 0) {
+            records.putInt(findOrCreateRecord(previousOrder), NEXT_IN_LIST, nextOrder);
+        } else if (nextOrder != 0) {
+            depth.listHeads.put(listKey, nextOrder);
+        } else {
+            depth.listHeads.remove(listKey);
+        }
+    }
+
     /** Counts a live order behind all counted orders of its level. */
     public void countOrder(BookDepth depth, int sessionId, int order, long key) {
         int record = findOrCreateRecord(order);
@@ -205,7 +234,8 @@ public final class DepthIndex {
         }
         int sessionId = orders.getSessionId(order);
         if (barriers.isCancelled(sessionId, order)) {
-            return barriers.isCancelled(sessionId, newestOrders.getInt(record, 0)) ? 0 : nextOrder;
+            long barrier = barriers.findRunBarrier(sessionId, order, orders.isGoodTillCancel(order));
+            return listLinks.getLong(record, NEWEST_ORDER_ID) < barrier ? 0 : nextOrder;
         }
         addToList(depth, sessionId, order);
         depth.orderCount++;
@@ -246,8 +276,14 @@ public final class DepthIndex {
         int record = findOrCreateRecord(order);
         records.putInt(record, GENERATION, depth.generation);
         records.putInt(record, NEXT_IN_LIST, nextOrder);
-        int newestOrder = nextOrder == 0 ? order : newestOrders.getInt(findOrCreateRecord(nextOrder), 0);
-        newestOrders.putInt(record, 0, orders.getOrderId(newestOrder) > orders.getOrderId(order) ? newestOrder : order);
+        listLinks.putInt(record, PREVIOUS_IN_LIST, 0);
+        long newestOrderId = orders.getOrderId(order);
+        if (nextOrder != 0) {
+            int nextRecord = findOrCreateRecord(nextOrder);
+            listLinks.putInt(nextRecord, PREVIOUS_IN_LIST, order);
+            newestOrderId = Math.max(newestOrderId, listLinks.getLong(nextRecord, NEWEST_ORDER_ID));
+        }
+        listLinks.putLong(record, NEWEST_ORDER_ID, newestOrderId);
     }
 
     private boolean lowerQuantity(BookDepth depth, int order, int quantity) {

@@ -101,7 +101,11 @@ public final class ClOrdIdChains extends RegionView {
     }
 
     public void prefetchLink(int order, PrefetchQueue queue) {
-        prefetchLine(toAddress(orders.getClOrdId(order)), queue);
+        prefetchClOrdIdLink(orders.getClOrdId(order), queue);
+    }
+
+    void prefetchClOrdIdLink(int clOrdId, PrefetchQueue queue) {
+        prefetchLine(toAddress(clOrdId), queue);
     }
 
     private void setNextClOrdId(int clOrdId, int next) {

@@ -5,6 +5,7 @@ import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.stage.RequestDecoder;
+import io.holdfast.engine.matching.table.HashIndex;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.LongTable;
@@ -27,7 +28,7 @@ public final class ClOrdIds {
     private static final int REUSABLE_HASH_BIT = 1 << 31;
 
     /** A text's header, its index entry and its link. */
-    private static final int OVERHEAD_BYTES = 24;
+    public static final int OVERHEAD_BYTES = 24;
 
     private final LongTable bytesBySession;
     private final RegionView seed;
@@ -35,6 +36,7 @@ public final class ClOrdIds {
     private final ClOrdIdIndex index;
     private final ClOrdIdChains chains;
     private final DisplacedClOrdIds displaced;
+    private final ShadowedClOrdIds shadowed;
     private final RequestPositions positions;
     private final Orders orders;
     private final Counters counters;
@@ -59,6 +61,7 @@ public final class ClOrdIds {
         this.index = index;
         this.chains = chains;
         this.displaced = new DisplacedClOrdIds(memory);
+        this.shadowed = new ShadowedClOrdIds(memory);
         this.positions = positions;
         this.orders = orders;
         this.counters = counters;
@@ -82,6 +85,11 @@ public final class ClOrdIds {
 
     public int computeHash(int sessionId, Text text) {
         return text.computeHash(seed.getLong(0), sessionId);
+    }
+
+    /** Its low half is {@link #computeHash}. */
+    public long computeLongHash(int sessionId, Text text) {
+        return text.computeLongHash(seed.getLong(0), sessionId);
     }
 
     public static int toReusableHash(int hash) {
@@ -156,6 +164,22 @@ public final class ClOrdIds {
         index.removeHandle(toReusableHash(hash), clOrdId);
     }
 
+    /** Notes that an evicted order uses the text of the reusable {@code clOrdId}, unless that leads to no order. */
+    void markShadowed(int clOrdId, int reusableHash) {
+        if (getOrder(clOrdId) != 0) {
+            shadowed.addEntry(HashIndex.toEntry(reusableHash, clOrdId));
+        }
+    }
+
+    public boolean isShadowed(int clOrdId, int reusableHash) {
+        return shadowed.containsEntry(HashIndex.toEntry(reusableHash, clOrdId));
+    }
+
+    /** Does for the evicted ClOrdIDs what {@link #removeReleased} does for the others. */
+    void removeShadowedClOrdIds() {
+        shadowed.drainEntries(entry -> index.removeHandle(HashIndex.getHash(entry), (int) entry));
+    }
+
     /** Returns the ClOrdID that joined the chain of {@code order} last, or the accepted one if there is no other. */
     public int getLatestClOrdId(int order) {
         return chains.getNextClOrdId(orders.getClOrdId(order));
@@ -165,8 +189,9 @@ public final class ClOrdIds {
     public void displaceLatestIfReusable(int order) {
         int clOrdId = getLatestClOrdId(order);
         int sessionId = texts.getSessionId(clOrdId);
-        // The reclaimer frees a released one, so the ring must not keep its handle.
-        if (clOrdId == orders.getClOrdId(order)
+        // The reclaimer frees a released one, and an eviction any, so the ring must not keep its handle.
+        if (version.isAtLeast(ClusterVersion.V5)
+                || clOrdId == orders.getClOrdId(order)
                 || isReleased(clOrdId)
                 || findClOrdId(sessionId, loadText(clOrdId, storedText), computeHash(sessionId, storedText))
                         == clOrdId) {
@@ -239,6 +264,7 @@ public final class ClOrdIds {
     }
 
     private boolean hasLookupKey(int clOrdId) {
-        return texts.holdsText(clOrdId, lookupSessionId, lookupText);
+        // A candidate of the index stage may have been evicted since.
+        return texts.holdsText(clOrdId, lookupSessionId, lookupText) && texts.getOwner(clOrdId) != 0;
     }
 }

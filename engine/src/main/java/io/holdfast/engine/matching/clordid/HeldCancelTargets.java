@@ -1,6 +1,8 @@
 package io.holdfast.engine.matching.clordid;
 
 import io.holdfast.engine.matching.order.Counters;
+import io.holdfast.engine.matching.order.MatchingRules;
+import io.holdfast.engine.matching.order.OrderIdTable;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.engine.memory.RegionView;
@@ -10,8 +12,12 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Finds the order of a held request by its OrderID. */
 public final class HeldCancelTargets {
-    /** The order handles by OrderID, counted from the last close or forced recovery. */
-    private final RegionView todaysOrders;
+    private final OrderIdTable todaysOrders;
+
+    /** The handles of {@link #todaysOrders}, in the image. Only release 0.3.0 reads them, so version 5 ends the region. */
+    private final RegionView imageOrders;
+
+    private final MatchingRules rules;
 
     private final Orders orders;
     private final SessionOrders sessionOrders;
@@ -45,15 +51,36 @@ public final class HeldCancelTargets {
         }
     }
 
-    public HeldCancelTargets(StateMemory memory, Orders orders, SessionOrders sessionOrders, Counters counters) {
-        todaysOrders = new RegionView(memory, "matching.ordersById");
+    public HeldCancelTargets(
+            StateMemory memory,
+            Orders orders,
+            SessionOrders sessionOrders,
+            Counters counters,
+            OrderIdTable todaysOrders,
+            MatchingRules rules) {
+        imageOrders = new RegionView(memory, "matching.ordersById");
+        this.todaysOrders = todaysOrders;
+        this.rules = rules;
         this.orders = orders;
         this.sessionOrders = sessionOrders;
         this.counters = counters;
     }
 
     public void onOrderAccepted(int order, long orderId) {
-        todaysOrders.putInt((orderId - counters.getDenseOrderIdBase()) * Integer.BYTES, order);
+        todaysOrders.setOrder(orderId, order);
+        if (!rules.evictsFinishedOrders() && rules.isVersion3Active()) {
+            imageOrders.putInt((orderId - counters.getDenseOrderIdBase()) * Integer.BYTES, order);
+        }
+    }
+
+    /** Takes note of the new handle of an order that has returned from the history. */
+    public void onOrderRestored(int sessionId, int order) {
+        long orderId = orders.getOrderId(order);
+        if (todaysOrders.coversOrderId(orderId)) {
+            todaysOrders.setOrder(orderId, order);
+        } else if (orderIndexes.containsKey(sessionId)) {
+            orderIndexes.get(sessionId).addOrder(order);
+        }
     }
 
     /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
@@ -68,9 +95,7 @@ public final class HeldCancelTargets {
 
     /** Returns the order of any session that got {@code orderId} since the last close or forced recovery, else 0. */
     public int findTodaysOrder(long orderId) {
-        long index = Math.clamp(orderId - counters.getDenseOrderIdBase(), 0, Integer.MAX_VALUE);
-        int order = index == 0 ? 0 : todaysOrders.getInt(index * Integer.BYTES);
-        return hasOrderId(order, orderId) ? order : 0;
+        return todaysOrders.findOrder(orderId);
     }
 
     private int findEarlierOrder(int sessionId, long orderId) {

@@ -76,6 +76,24 @@ public final class RequestPositions {
         return (positions.getValue(clOrdId / HANDLES_PER_TEXT, 0) & POSSIBLE_DUPLICATE_BIT) != 0;
     }
 
+    /** Moves the position of {@code clOrdId} to {@code target}. */
+    void takePosition(int clOrdId, EvictedClOrdId target) {
+        target.position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
+        if (target.position != 0) {
+            target.excessSeqNum = excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0);
+            removeClOrdId(clOrdId);
+        }
+    }
+
+    void restorePosition(int clOrdId, EvictedClOrdId source) {
+        if (source.position != 0) {
+            positions.setValue(clOrdId / HANDLES_PER_TEXT, 0, source.position);
+            if (source.excessSeqNum != 0) {
+                excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, source.excessSeqNum);
+            }
+        }
+    }
+
     void removeClOrdId(int clOrdId) {
         if (excessSeqNums.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
             excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);

@@ -36,6 +36,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** Finished orders leave the state during the day, so their handles may be reused at any time. */
+    public boolean evictsFinishedOrders() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();

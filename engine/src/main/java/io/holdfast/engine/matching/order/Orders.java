@@ -103,6 +103,48 @@ public final class Orders extends RecordPool {
         return order;
     }
 
+    /** Copies a closed order. */
+    public void loadFinishedOrder(int order, FinishedOrder target) {
+        long pointer = getRecordReadPointer(order);
+        target.orderId = UnsafeApi.getLong(pointer + ORDER_ID);
+        target.price = UnsafeApi.getLong(pointer + PRICE);
+        target.averagePrice = UnsafeApi.getLong(pointer + AVERAGE_PRICE);
+        target.quantity = UnsafeApi.getInt(pointer + QUANTITY);
+        target.filledQuantity = UnsafeApi.getInt(pointer + FILLED_QUANTITY);
+        target.averagePriceRemainder = UnsafeApi.getInt(pointer + AVERAGE_PRICE_REMAINDER);
+        target.reasonAndStatus = UnsafeApi.getInt(pointer + REASON_AND_STATUS);
+        target.bitFields =
+                (getBitFields(order) & ~(ENUM_MASK << ORDER_TYPE_SHIFT)) | getOrderTypeValue(order) << ORDER_TYPE_SHIFT;
+        target.extendedTerms = getExtendedTerms(order);
+        if (hasAccountOrAttributes(order)) {
+            loadAccount(order, target.account);
+            loadAttributes(order, target.attributes);
+        } else {
+            target.account.clear();
+            target.attributes.clear();
+        }
+    }
+
+    /** Creates an order that was closed on {@code day}. The caller must then give it a ClOrdID. */
+    public int createFinishedOrder(int sessionId, FinishedOrder source, int day) {
+        int order = allocateRecord();
+        putLong(order, ORDER_ID, source.orderId);
+        putLong(order, PRICE, source.price);
+        putLong(order, AVERAGE_PRICE, source.averagePrice);
+        putInt(order, QUANTITY, source.quantity);
+        putInt(order, FILLED_QUANTITY, source.filledQuantity);
+        putInt(order, AVERAGE_PRICE_REMAINDER, source.averagePriceRemainder);
+        putInt(order, BIT_FIELDS, source.bitFields);
+        putInt(order, CLOSING_DAY, day);
+        putInt(order, REASON_AND_STATUS, source.reasonAndStatus);
+        setExtendedTerms(order, source.extendedTerms);
+        setAccountAndAttributes(
+                order,
+                source.account.isEmpty() ? 0 : texts.addText(sessionId, source.account, order),
+                attributes.addAttributes(source.attributes));
+        return order;
+    }
+
     /** Sets the price and quantity, and the account and the attributes if the request has them. */
     public void setTerms(int order, Request request) {
         long pointer = getRecordWritePointer(order);
@@ -345,6 +387,10 @@ public final class Orders extends RecordPool {
         prefetchRecord(getLink(order, PREVIOUS_IN_SESSION), queue);
         prefetchRecord(getLink(order, NEXT_IN_SESSION), queue);
         clOrdIdTexts.prefetchText(getClOrdId(order), queue);
+        prefetchAccountOrAttributes(order, queue);
+    }
+
+    public void prefetchAccountOrAttributes(int order, PrefetchQueue queue) {
         int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
         if (handle != 0) {
             attributes.prefetchRecord(-handle, queue);
@@ -364,6 +410,10 @@ public final class Orders extends RecordPool {
             attributes.freeAttributes(attributesHandle);
             attributesHandle = attributes.addAttributes(merged);
         }
+        setAccountAndAttributes(order, accountHandle, attributesHandle);
+    }
+
+    private void setAccountAndAttributes(int order, int accountHandle, int attributesHandle) {
         if (attributesHandle != 0) {
             attributes.setUserValue(attributesHandle, accountHandle);
         }

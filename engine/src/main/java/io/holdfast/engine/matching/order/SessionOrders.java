@@ -12,7 +12,7 @@ import io.holdfast.engine.memory.StateMemory;
 
 /**
  * The resting orders of each session, in OrderID order. A removed order keeps its forward link, so a cursor that
- * points at it still reaches every later order that was resting then, until {@code MemoryReclaimer} frees orders.
+ * points at it still reaches every later order that was resting then, until {@code MemoryReclaimer} or an eviction frees orders.
  * Its backward link serves a second list: the orders that have finished on the current day, latest first.
  */
 public final class SessionOrders extends RecordTable {
@@ -80,6 +80,13 @@ public final class SessionOrders extends RecordTable {
                 addFinishedOrder(orders.getSessionId(order), order);
             }
         }
+    }
+
+    /** Returns the finished order that is the latest afterwards, or 0. */
+    public int removeLastFinishedOrder(int sessionId) {
+        int previous = getPreviousFinishedOrder(getLastFinishedOrder(sessionId));
+        putInt(sessionId, LAST_FINISHED_ORDER, previous);
+        return previous;
     }
 
     public int getLastFinishedOrder(int sessionId) {

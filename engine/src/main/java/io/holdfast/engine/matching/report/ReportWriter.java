@@ -179,6 +179,8 @@ public final class ReportWriter {
     public void describeOrder(int order, Text origClOrdId, Reason reason, long nowNs, ReportSink target) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_ORDER_STATUS, reason);
         report.setExecution(0, nowNs);
+        // An order that was rejected for its symbol would otherwise get that of the previous report.
+        symbol = EMPTY_TEXT;
         publishOrder(order, origClOrdId, target);
     }
 

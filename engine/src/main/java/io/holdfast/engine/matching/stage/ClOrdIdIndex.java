@@ -111,6 +111,12 @@ public final class ClOrdIdIndex {
         removalCount = stage.removeHandle(hash, handle);
     }
 
+    /** Makes the groups in flight look their hashes up again. */
+    public void invalidateCandidates() {
+        lockIndex();
+        removalCount = stage.countRemoval();
+    }
+
     /** Returns the index, with every insertion applied. */
     public HashIndex lockIndex() {
         if (!isLocked) {

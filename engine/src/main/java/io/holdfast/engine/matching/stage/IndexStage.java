@@ -75,6 +75,10 @@ final class IndexStage extends Stage {
     /** Returns the count of removals so far. */
     long removeHandle(int hash, int handle) {
         index.removeHandle(hash, handle);
+        return countRemoval();
+    }
+
+    long countRemoval() {
         return ++removalCount;
     }
 

@@ -97,12 +97,12 @@ public final class RequestGroup {
         return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
     }
 
-    int getClOrdIdHash(int index) {
+    public int getClOrdIdHash(int index) {
         return fields[index * FIELD_COUNT + CL_ORD_ID_HASH];
     }
 
     /** Equals {@link #getClOrdIdHash} unless the order is an amendment. */
-    int getOrigClOrdIdHash(int index) {
+    public int getOrigClOrdIdHash(int index) {
         return fields[index * FIELD_COUNT + ORIG_CL_ORD_ID_HASH];
     }
 

@@ -99,13 +99,13 @@ public final class HashIndex {
         }
     }
 
-    /** Does nothing if the entry is absent. */
-    public void removeHandle(int hash, int handle) {
+    /** Returns false if the entry is absent. */
+    public boolean removeHandle(int hash, int handle) {
         long entry = toEntry(hash, handle);
         RecordTable table = homeBuckets;
         int bucket = getHomeBucket(hash);
         if (removeFromBucket(table, bucket, entry)) {
-            return;
+            return true;
         }
         for (int next; (next = table.getInt(bucket, OVERFLOW_BUCKET)) != 0; bucket = next, table = overflowBuckets) {
             if (removeFromBucket(overflowBuckets, next, entry)) {
@@ -113,9 +113,10 @@ public final class HashIndex {
                     table.putInt(bucket, OVERFLOW_BUCKET, overflowBuckets.getInt(next, OVERFLOW_BUCKET));
                     overflowBuckets.freeRecord(next);
                 }
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     public void prefetchHomeBucket(int hash, PrefetchQueue queue) {

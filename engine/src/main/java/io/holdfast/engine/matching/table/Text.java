@@ -35,6 +35,15 @@ public final class Text {
         return length == 0;
     }
 
+    public void clear() {
+        length = 0;
+        word0 = 0;
+        word1 = 0;
+        word2 = 0;
+        word3 = 0;
+        word4 = 0;
+    }
+
     /**
      * Reads the SBE text field at {@code offset}, truncated to {@code maxLength}. It always loads {@link #MAX_LENGTH} bytes
      * after the length, so that no branch depends on it.
@@ -95,12 +104,17 @@ public final class Text {
 
     /** Returns a keyed hash. Both factors of every word's product depend on {@code seed}. */
     public int computeHash(long seed, int scope) {
+        return (int) computeLongHash(seed, scope);
+    }
+
+    /** Its low half is {@link #computeHash}. */
+    public long computeLongHash(long seed, int scope) {
         long key = seed ^ GOLDEN_RATIO;
         long state = mixWords(seed ^ ((long) scope << Byte.SIZE | length), GOLDEN_RATIO);
         state += mixWords(word0 ^ key, word1 ^ state);
         state += mixWords(word2 ^ key, word3 ^ state);
         state += mixWords(word4 ^ key, state);
-        return (int) mixWords(state, GOLDEN_RATIO);
+        return mixWords(state, GOLDEN_RATIO);
     }
 
     /** Folds the 128-bit product of two words into one. */

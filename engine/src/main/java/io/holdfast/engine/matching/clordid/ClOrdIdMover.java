@@ -1,0 +1,117 @@
+package io.holdfast.engine.matching.clordid;
+
+import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.stage.ClOrdIdIndex;
+import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.TextPool;
+import io.holdfast.engine.memory.PrefetchQueue;
+
+/**
+ * Takes the ClOrdIDs of finished orders out of the state, and puts them back. An eviction has three steps, so that the caller can
+ * overlap the cache misses of many: {@link #detachAlias} or {@link #loadAccepted}, {@link #prefetchEntry} and {@link #evictClOrdId}.
+ */
+public final class ClOrdIdMover {
+    private final ClOrdIds clOrdIds;
+    private final ClOrdIdIndex index;
+    private final TextPool texts;
+    private final ClOrdIdChains chains;
+    private final RequestPositions positions;
+    private final Orders orders;
+
+    public ClOrdIdMover(
+            ClOrdIds clOrdIds,
+            ClOrdIdIndex index,
+            TextPool texts,
+            ClOrdIdChains chains,
+            RequestPositions positions,
+            Orders orders) {
+        this.clOrdIds = clOrdIds;
+        this.index = index;
+        this.texts = texts;
+        this.chains = chains;
+        this.positions = positions;
+        this.orders = orders;
+    }
+
+    /** Queues the text and the link of {@code clOrdId}. */
+    public void prefetchClOrdId(int clOrdId, PrefetchQueue queue) {
+        texts.prefetchText(clOrdId, queue);
+        chains.prefetchClOrdIdLink(clOrdId, queue);
+    }
+
+    public int getNextClOrdId(int clOrdId) {
+        return chains.getNextClOrdId(clOrdId);
+    }
+
+    /** An <em>alias</em> is any ClOrdID of an order but its last accepted one. */
+    public boolean hasAlias(int order) {
+        return clOrdIds.getLatestClOrdId(order) != orders.getClOrdId(order);
+    }
+
+    /** Removes the latest alias from the order's chain. */
+    public void detachAlias(int sessionId, int order, EvictedClOrdId target) {
+        int clOrdId = clOrdIds.getLatestClOrdId(order);
+        chains.unlinkClOrdId(clOrdId, order);
+        loadClOrdId(sessionId, clOrdId, target);
+    }
+
+    public void loadAccepted(int sessionId, int order, EvictedClOrdId target) {
+        loadClOrdId(sessionId, orders.getClOrdId(order), target);
+    }
+
+    public void prefetchEntry(EvictedClOrdId evicted, PrefetchQueue queue) {
+        index.lockIndex().prefetchHomeBucket((int) evicted.hash, queue);
+    }
+
+    /** Completes {@code evicted}, and frees the ClOrdID. */
+    public void evictClOrdId(int sessionId, EvictedClOrdId evicted) {
+        int clOrdId = evicted.handle;
+        int hash = (int) evicted.hash;
+        int reusableHash = ClOrdIds.toReusableHash(hash);
+        // The index stage's candidates stay valid, because a freed text matches no key.
+        HashIndex entries = index.lockIndex();
+        if (entries.removeHandle(hash, clOrdId)) {
+            evicted.use = Use.IN_USE;
+            if (clOrdIds.getOrder(clOrdId) != 0 && entries.findCandidates(hash) != 0) {
+                clOrdIds.markShadowed(clOrdIds.findClOrdId(sessionId, evicted.text, reusableHash), reusableHash);
+            }
+        } else if (entries.removeHandle(reusableHash, clOrdId)) {
+            boolean isShadowed = clOrdIds.isShadowed(clOrdId, reusableHash)
+                    || clOrdIds.getOrder(clOrdIds.findClOrdId(sessionId, evicted.text, hash)) != 0;
+            evicted.use = isShadowed ? Use.SHADOWED : Use.REUSABLE;
+        } else {
+            evicted.use = Use.HIDDEN;
+        }
+        positions.takePosition(clOrdId, evicted);
+        chains.clearLink(clOrdId);
+        texts.freeText(clOrdId);
+    }
+
+    /** Stores the ClOrdID again, leading to {@code order} unless that is 0, and returns its handle. */
+    public int restoreClOrdId(int sessionId, EvictedClOrdId evicted, int order) {
+        int usedHash = clOrdIds.computeHash(sessionId, evicted.text);
+        int hash = evicted.use == Use.IN_USE ? usedHash : ClOrdIds.toReusableHash(usedHash);
+        // A candidate may name the handle that this text had before, which another use of it may take now.
+        index.invalidateCandidates();
+        int clOrdId = clOrdIds.addClOrdId(sessionId, evicted.text, hash, order);
+        if (evicted.use == Use.HIDDEN) {
+            clOrdIds.removeFromIndex(clOrdId);
+        } else if (evicted.use == Use.SHADOWED) {
+            clOrdIds.markShadowed(clOrdId, hash);
+        }
+        positions.restorePosition(clOrdId, evicted);
+        return clOrdId;
+    }
+
+    /** Called when a close has released the evicted ClOrdIDs. */
+    public void onEvictedClOrdIdsReleased() {
+        clOrdIds.removeShadowedClOrdIds();
+        index.invalidateCandidates();
+    }
+
+    private void loadClOrdId(int sessionId, int clOrdId, EvictedClOrdId target) {
+        target.handle = clOrdId;
+        target.hash = clOrdIds.computeLongHash(sessionId, texts.loadText(clOrdId, target.text));
+    }
+}

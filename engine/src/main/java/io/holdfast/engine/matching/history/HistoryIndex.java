@@ -1,0 +1,165 @@
+package io.holdfast.engine.matching.history;
+
+import io.holdfast.engine.matching.order.OrderIdTable;
+import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.StateMemory;
+import org.agrona.collections.IntArrayList;
+
+/** Tells which records may hold a ClOrdID or an OrderID, and where they are stored. It is a cache outside the image. */
+final class HistoryIndex {
+    private static final String BLOCKS_REGION_NAME = "history.blocks";
+    private static final int BLOCK_SIZE = 16;
+    private static final int LOCATOR = 0;
+    private static final int FIRST_RECORD = 8;
+    private static final int PREVIOUS_BLOCK = 12;
+
+    /** Each key and each OrderID of an entry takes at least two bytes. */
+    private static final int MAX_KEYS_PER_ENTRY = IndexLog.MAX_ENTRY_SIZE / 2;
+
+    private final StateMemory cacheMemory;
+    private final HistoryTables tables;
+    private final OrderIdTable orderIds;
+    private final KeyIndex keys;
+    private final RecordTable blocks;
+    private final PrefetchQueue queue = new PrefetchQueue(2 * MAX_KEYS_PER_ENTRY);
+
+    // The keys of the entry that is being added.
+    private final long[] hashes = new long[MAX_KEYS_PER_ENTRY];
+    private final int[] records = new int[MAX_KEYS_PER_ENTRY];
+    private int keyCount;
+
+    HistoryIndex(StateMemory cacheMemory, HistoryConfig config, HistoryTables tables, OrderIdTable orderIds) {
+        this.cacheMemory = cacheMemory;
+        this.tables = tables;
+        this.orderIds = orderIds;
+        keys = new KeyIndex(cacheMemory, config, tables::isRestored);
+        blocks = new RecordTable(cacheMemory, BLOCKS_REGION_NAME, BLOCK_SIZE);
+    }
+
+    /** The index must not be used afterwards. */
+    void freeMemory() {
+        cacheMemory.removeRegion(KeyIndex.REGION_NAME);
+        cacheMemory.removeRegion(BLOCKS_REGION_NAME);
+        orderIds.clearElements();
+    }
+
+    KeyIndex getKeys() {
+        return keys;
+    }
+
+    /** Adds the {@link IndexEntry} of a new block. */
+    void addEntry(ByteCursor entry) {
+        readEntry(entry);
+        for (int index = 0; index < keyCount; index++) {
+            keys.prefetchHash(hashes[index], queue);
+        }
+        queue.readLines();
+        for (int index = 0; index < keyCount; index++) {
+            keys.addEntry(hashes[index], records[index]);
+        }
+        keys.preallocateRows();
+    }
+
+    /** Like {@link #addEntry}, with {@link KeyIndex#appendEntry}. */
+    void loadEntry(ByteCursor entry) {
+        readEntry(entry);
+        for (int index = 0; index < keyCount; index++) {
+            keys.appendEntry(hashes[index], records[index]);
+        }
+    }
+
+    /** Replaces {@code target} by the records that may hold the key, in the same order on every replica. */
+    void findRecords(long hash, IntArrayList target) {
+        target.clear();
+        keys.findRecords(hash, target);
+        if (!target.isEmpty()) {
+            target.removeIfInt(tables::isRestored);
+            target.sort(null);
+        }
+    }
+
+    void findRecordsByOrderId(long orderId, IntArrayList target) {
+        if (orderIds.coversOrderId(orderId)) {
+            target.clear();
+            int record = orderIds.findRecord(orderId);
+            if (record != OrderIdTable.NO_RECORD) {
+                target.addInt(record);
+            }
+        } else {
+            findRecords(hashOrderId(orderId), target);
+        }
+    }
+
+    int findBlock(int record) {
+        int low = 0;
+        for (int high = tables.getBlockCount() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (getFirstRecord(middle) <= record) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    long getLocator(int block) {
+        return blocks.getLong(block, LOCATOR);
+    }
+
+    int getFirstRecord(int block) {
+        return blocks.getInt(block, FIRST_RECORD);
+    }
+
+    int getLastRecord(int block) {
+        return (block + 1 == tables.getBlockCount() ? tables.getRecordCount() : getFirstRecord(block + 1)) - 1;
+    }
+
+    /** Returns the block before {@code block} of the same session, or {@link HistoryTables#NO_BLOCK}. */
+    int getPreviousBlock(int block) {
+        return blocks.getInt(block, PREVIOUS_BLOCK);
+    }
+
+    /** Adds the block and the OrderIDs that the table covers, and collects the other keys. */
+    private void readEntry(ByteCursor entry) {
+        long locator = entry.readFixed(Long.BYTES);
+        int block = (int) entry.readFixed(Integer.BYTES);
+        blocks.putLong(block, LOCATOR, locator);
+        blocks.putInt(block, PREVIOUS_BLOCK, (int) entry.readFixed(Integer.BYTES));
+        int firstRecord = (int) entry.readFixed(Integer.BYTES);
+        blocks.putInt(block, FIRST_RECORD, firstRecord);
+        int endRecord = firstRecord + (int) entry.readFixed(Short.BYTES);
+        long orderId = 0;
+        keyCount = 0;
+        for (int record = firstRecord; record < endRecord; record++) {
+            boolean isCurrent = !tables.isRestored(record);
+            int flags = entry.readByte();
+            if ((flags & IndexEntry.ORDER_ID_FLAG) != 0) {
+                orderId += entry.readSigned();
+                if (isCurrent) {
+                    addOrderId(orderId, record);
+                }
+            }
+            for (int count = flags & ~IndexEntry.ORDER_ID_FLAG; count > 0; count--) {
+                hashes[keyCount] = entry.readFixed(IndexEntry.HASH_SIZE);
+                records[keyCount] = record;
+                keyCount += isCurrent ? 1 : 0;
+            }
+        }
+    }
+
+    private void addOrderId(long orderId, int record) {
+        if (orderIds.coversOrderId(orderId)) {
+            orderIds.setRecord(orderId, record);
+        } else {
+            hashes[keyCount] = hashOrderId(orderId);
+            records[keyCount++] = record;
+        }
+    }
+
+    private static long hashOrderId(long orderId) {
+        return Text.mixWords(Text.mixWords(orderId, 0x9E3779B97F4A7C15L), 0xD6E8FEB86659FD93L);
+    }
+}

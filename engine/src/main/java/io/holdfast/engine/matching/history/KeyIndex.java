@@ -1,0 +1,278 @@
+package io.holdfast.engine.matching.history;
+
+import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.memory.RegionView;
+import io.holdfast.engine.memory.StateMemory;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.agrona.UnsafeApi;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * A multimap from 48-bit key hashes to record numbers, at about 10 bytes an entry. It holds no keys, so the caller must
+ * confirm a hit.
+ *
+ * <p>The low bits of a hash select a shard, and the others are its fingerprint. A shard is a table with linear probing whose
+ * entries are sorted by fingerprint, so a miss ends after a few slots, and a shard grows by an eighth in one sequential pass. The
+ * shards fill evenly, so their pages are interleaved in one region: row {@code n} holds page {@code n} of each.
+ */
+final class KeyIndex {
+    static final String REGION_NAME = "history.keys";
+
+    private static final int RECORD_BITS = 31;
+    private static final long RECORD_MASK = (1L << RECORD_BITS) - 1;
+    private static final int PAGE_SLOT_BITS = 6;
+    private static final int SLOTS_PER_PAGE = 1 << PAGE_SLOT_BITS;
+    private static final int PAGE_SIZE = SLOTS_PER_PAGE * Long.BYTES;
+
+    /** The shards' limits are spread between these, so that they do not all grow at once. */
+    private static final double MIN_LOAD_LIMIT = 0.84;
+
+    private static final double MAX_LOAD_LIMIT = 0.88;
+
+    /** From this part of the lowest limit on, the rows of the next growth are allocated, so that it takes no page faults. */
+    private static final double PREALLOCATION_LOAD = 0.98;
+
+    private static final int PREALLOCATION_STEP_SIZE = 128 * 1024;
+
+    private final RegionView region;
+    private final IntPredicate isObsolete;
+    private final int shardMask;
+    private final long fingerprintMask;
+
+    /** One page more than the shards need, or all pages of a shard would share a cache set. */
+    private final long rowSize;
+
+    private final int[] rowCounts;
+    private final int[] entryCounts;
+    private long totalEntryCount;
+    private int maxRowCount;
+    private long preallocatedSize;
+    private long[] entries = {};
+    private long[] unsortedEntries = {};
+    private int[] bucketEnds = {};
+
+    /** A new entry may replace one with the same hash whose record {@code isObsolete}. */
+    KeyIndex(StateMemory memory, HistoryConfig config, IntPredicate isObsolete) {
+        this.region = new RegionView(memory, REGION_NAME);
+        this.isObsolete = isObsolete;
+        shardMask = config.shardCount() - 1;
+        fingerprintMask = (-1L << (Integer.SIZE - config.fingerprintBits())) & 0xFFFF_FFFFL;
+        rowSize = (config.shardCount() + 1L) * PAGE_SIZE;
+        rowCounts = new int[config.shardCount()];
+        entryCounts = new int[config.shardCount()];
+    }
+
+    int getShardCount() {
+        return rowCounts.length;
+    }
+
+    /** The low 32 bits of {@code hash} suffice. */
+    void prefetchHash(long hash, PrefetchQueue queue) {
+        int shard = toShard(hash);
+        int slot = toHomeSlot(toFingerprint(hash), rowCounts[shard]);
+        region.prefetchLine(toAddress(shard, slot), queue);
+        region.prefetchLine(toAddress(shard, slot + SLOTS_PER_PAGE / 8 - 1), queue);
+    }
+
+    /** Adds the record numbers of {@code hash} to {@code target}, in no particular order. */
+    void findRecords(long hash, IntArrayList target) {
+        int shard = toShard(hash);
+        long fingerprint = toFingerprint(hash);
+        int slotCount = rowCounts[shard] * SLOTS_PER_PAGE;
+        for (int slot = toHomeSlot(fingerprint, rowCounts[shard]); slot < slotCount; slot++) {
+            long entry = region.getLong(toAddress(shard, slot));
+            if (entry == 0 || entry >>> RECORD_BITS > fingerprint) {
+                return;
+            }
+            if (entry >>> RECORD_BITS == fingerprint) {
+                target.addInt(toRecord(entry));
+            }
+        }
+    }
+
+    void addEntry(long hash, int record) {
+        int shard = toShard(hash);
+        long entry = toEntry(hash, record);
+        while (entryCounts[shard] >= computeEntryLimit(shard, rowCounts[shard]) || !tryInsertEntry(shard, entry)) {
+            writeShard(shard, readShard(shard), toNextRowCount(rowCounts[shard]));
+        }
+    }
+
+    /** Takes one small step towards the memory that the next growth needs. */
+    void preallocateRows() {
+        boolean isNearlyFull =
+                totalEntryCount > PREALLOCATION_LOAD * getShardCount() * computeEntryLimit(0, maxRowCount);
+        if (preallocatedSize < (isNearlyFull ? toNextRowCount(maxRowCount) : maxRowCount) * rowSize) {
+            region.getWritePointer(preallocatedSize, (int) Math.min(rowSize, PREALLOCATION_STEP_SIZE));
+            preallocatedSize += Math.min(rowSize, PREALLOCATION_STEP_SIZE);
+        }
+    }
+
+    /** Fills a new index much faster than {@link #addEntry}. Each shard then needs {@link #sortShard} before any other use. */
+    void appendEntry(long hash, int record) {
+        int shard = toShard(hash);
+        long address = toAddress(shard, entryCounts[shard]++);
+        if (address >= preallocatedSize) {
+            long size = (address / rowSize + 1) * rowSize;
+            region.getWritePointer(preallocatedSize, Math.toIntExact(size - preallocatedSize));
+            preallocatedSize = size;
+        }
+        region.putLong(address, toEntry(hash, record));
+        totalEntryCount++;
+    }
+
+    /** Returns the shard's entry count. */
+    int sortShard(int shard) {
+        int count = entryCounts[shard];
+        if (count == 0) {
+            return 0;
+        }
+        ensureCapacity(count);
+        // A counting sort by the fingerprint's high bits leaves about one entry in each bucket.
+        Arrays.fill(bucketEnds, 0, count + 1, 0);
+        for (int slot = 0; slot < count; slot++) {
+            unsortedEntries[slot] = region.getLong(toAddress(shard, slot));
+            bucketEnds[scaleFingerprint(unsortedEntries[slot] >>> RECORD_BITS, count) + 1]++;
+        }
+        for (int bucket = 0; bucket < count; bucket++) {
+            bucketEnds[bucket + 1] += bucketEnds[bucket];
+        }
+        for (int slot = 0; slot < count; slot++) {
+            long entry = unsortedEntries[slot];
+            entries[bucketEnds[scaleFingerprint(entry >>> RECORD_BITS, count)]++] = entry;
+        }
+        for (int sortedCount = 1; sortedCount < count; sortedCount++) {
+            long entry = entries[sortedCount];
+            int index = sortedCount;
+            for (; index > 0 && entries[index - 1] > entry; index--) {
+                entries[index] = entries[index - 1];
+            }
+            entries[index] = entry;
+        }
+        int rowCount = 0;
+        while (count > computeEntryLimit(shard, rowCount)) {
+            rowCount = toNextRowCount(rowCount);
+        }
+        writeShard(shard, count, rowCount);
+        return count;
+    }
+
+    /** Returns false, and changes nothing, if no slot is free between the entry's own and the shard's end. */
+    private boolean tryInsertEntry(int shard, long entry) {
+        long fingerprint = entry >>> RECORD_BITS;
+        int slotCount = rowCounts[shard] * SLOTS_PER_PAGE;
+        int slot = toHomeSlot(fingerprint, rowCounts[shard]);
+        for (long other; slot < slotCount && (other = region.getLong(toAddress(shard, slot))) != 0; slot++) {
+            if (other >>> RECORD_BITS > fingerprint) {
+                break;
+            }
+            if (other >>> RECORD_BITS == fingerprint && isObsolete.test(toRecord(other))) {
+                region.putLong(toAddress(shard, slot), entry);
+                return true;
+            }
+        }
+        // The last slot stays free, so that the loop below ends.
+        if (slot >= slotCount || region.getLong(toAddress(shard, slotCount - 1)) != 0) {
+            return false;
+        }
+        for (long moved = entry; moved != 0; slot++) {
+            long address = toAddress(shard, slot);
+            long next = region.getLong(address);
+            region.putLong(address, moved);
+            moved = next;
+        }
+        entryCounts[shard]++;
+        totalEntryCount++;
+        return true;
+    }
+
+    /** Copies the shard to {@link #entries}, and returns their count. */
+    private int readShard(int shard) {
+        ensureCapacity(entryCounts[shard]);
+        int count = 0;
+        for (int slot = 0; slot < rowCounts[shard] * SLOTS_PER_PAGE; slot++) {
+            long entry = region.getLong(toAddress(shard, slot));
+            entries[count] = entry;
+            count += Long.signum(entry);
+        }
+        return count;
+    }
+
+    /** Replaces the shard by the sorted {@link #entries}, in at least {@code minRowCount} rows. */
+    private void writeShard(int shard, int count, int minRowCount) {
+        int rowCount = minRowCount;
+        while (!tryWriteEntries(shard, count, rowCount)) {
+            rowCount = toNextRowCount(rowCount);
+        }
+        rowCounts[shard] = rowCount;
+        maxRowCount = Math.max(maxRowCount, rowCount);
+    }
+
+    private boolean tryWriteEntries(int shard, int count, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            UnsafeApi.setMemory(
+                    region.getWritePointer(toAddress(shard, row * SLOTS_PER_PAGE), PAGE_SIZE), PAGE_SIZE, (byte) 0);
+        }
+        int slot = -1;
+        for (int index = 0; index < count; index++) {
+            slot = Math.max(slot + 1, toHomeSlot(entries[index] >>> RECORD_BITS, rowCount));
+            if (slot == rowCount * SLOTS_PER_PAGE) {
+                return false;
+            }
+            region.putLong(toAddress(shard, slot), entries[index]);
+        }
+        return true;
+    }
+
+    private void ensureCapacity(int count) {
+        if (entries.length <= count) {
+            entries = new long[2 * count + 1];
+            unsortedEntries = new long[entries.length];
+            bucketEnds = new int[entries.length];
+        }
+    }
+
+    private int computeEntryLimit(int shard, int rowCount) {
+        double loadLimit = MIN_LOAD_LIMIT + (MAX_LOAD_LIMIT - MIN_LOAD_LIMIT) * shard / getShardCount();
+        return (int) (loadLimit * countHomeSlots(rowCount));
+    }
+
+    private static int toNextRowCount(int rowCount) {
+        return rowCount + 1 + rowCount / 8;
+    }
+
+    /** The slots after these take the overflow of the last ones. */
+    private static int countHomeSlots(int rowCount) {
+        return rowCount * SLOTS_PER_PAGE - Math.min(rowCount * SLOTS_PER_PAGE / 4, SLOTS_PER_PAGE);
+    }
+
+    private static int toHomeSlot(long fingerprint, int rowCount) {
+        return scaleFingerprint(fingerprint, countHomeSlots(rowCount));
+    }
+
+    private static int scaleFingerprint(long fingerprint, int count) {
+        return (int) ((fingerprint * count) >>> Integer.SIZE);
+    }
+
+    private int toShard(long hash) {
+        return (int) hash & shardMask;
+    }
+
+    /** The shard's bits are replaced by bits from above the low 32. */
+    private long toFingerprint(long hash) {
+        return ((hash & ~shardMask) | ((hash >>> Integer.SIZE) & shardMask)) & fingerprintMask;
+    }
+
+    private long toEntry(long hash, int record) {
+        return toFingerprint(hash) << RECORD_BITS | (record + 1);
+    }
+
+    private static int toRecord(long entry) {
+        return (int) (entry & RECORD_MASK) - 1;
+    }
+
+    private long toAddress(int shard, int slot) {
+        return (slot >>> PAGE_SLOT_BITS) * rowSize + (long) shard * PAGE_SIZE + (slot & (SLOTS_PER_PAGE - 1)) * 8L;
+    }
+}

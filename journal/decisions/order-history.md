@@ -1,0 +1,61 @@
+# Finished orders and their ClOrdIDs leave the state
+
+## The problem
+
+The state kept about 100 bytes for each request until the close: a text, a hash entry and a link for each ClOrdID, 64 bytes and an OrderID slot for each
+order, and the report index. A snapshot took 9 s after 18 million requests against 2 s early in the day, and a billion requests would need 100 GB.
+The duplicate check must stay exact, and status requests, cancels by OrderID, held requests and the Logon's listing can name any order of the day.
+
+## How a rule sees an evicted order
+
+| option | outcome |
+| --- | --- |
+| Teach the resolver a second kind of handle | Not built. Its rules for held, resent and overtaken requests read positions, reusable twins and order fields in about 20 places, and they write too: a refused cancel joins a finished order's chain. |
+| Restore what a request names before it is handled, like a page fault | Chosen. No rule changed. `OrderHistoryTest` compares every report and listing with those of an engine that never evicts. A later trade cancel can restore its order by OrderID and change it. |
+
+The unit of a restore is one record: an order with up to 15 aliases. A whole block would be simpler, but each status request would then rewrite about 30
+orders and add their index entries again. A whole chain would let a status request for an order with 100,000 replaces cost 2,000 reads.
+
+## When orders leave
+
+| option | outcome |
+| --- | --- |
+| Sorted generations at a global boundary | Not built. Sorting makes the index smaller, but a Logon's listing then takes one read for each order, and the boundary needs a background pass with Ticks. |
+| Each session's finished list, every 128 of its requests | Chosen. It needs no queue and no Tick, it keeps pace with any rate, and a block holds one session. An order that has just left is still in the store's memory tail. |
+
+The first 500,000 requests of a day evict nothing, so a small venue never reads its disk for a request.
+
+## Where they go
+
+They are ordinary records of the report store, so scrub, repair, download, backup, learners and compression needed no code. Pointing into the
+reports instead of repeating the text would save disk, but a purge removes reports, and a refused replace has none.
+
+## The index
+
+| option | bytes for a ClOrdID (computed) | outcome |
+| --- | --- | --- |
+| The state's `HashIndex` | 18 | Too large. |
+| A Bloom filter for each generation | 3 | A lookup probes every generation, and a hit still needs an index on disk. |
+| One table that doubles | 13 on average, 18 after doubling | A doubling stalls for seconds. |
+| 16,384 sorted linear-probing tables that grow by an eighth, with interleaved pages | 9.5 to 10.8 | Chosen. A lookup is one prefetched cache miss, and a growth rewrites 0.5 MB at a billion keys. |
+
+An entry has 32 bits of fingerprint and the record's number. With the block's number instead, it would save five bits, but a lookup could not skip
+a restored record without reading it: an order that is polled each minute would cost 500 reads by the evening.
+
+OrderIDs are dense, so an array of 4 bytes each finds their records. It replaces `matching.ordersById`, which grew in the image all day. That is the
+migration: version 5 removes the region, and the array is rebuilt from the orders at each load.
+
+## What else held a finished order's handle
+
+Handles were reused only after a close. These relied on that:
+
+| holder | change |
+| --- | --- |
+| The cursors of cancel sweeps and mass status answers | The session's eviction waits while one points at a closed order. |
+| The lists of `DepthIndex` | They are doubly linked, and an eviction unlinks. Dropping the depth instead would rebuild a deep book at each eviction. |
+| A gateway's cursor in a listing | It has the OrderID's low bits, and a stale one restarts the list. |
+| The index stage's candidates | A freed text matches no key, so an eviction leaves them valid. A restore invalidates them. |
+| The ring of displaced ClOrdIDs | It is unused from version 5. |
+| The close, which hides a reusable ClOrdID when it frees the same text's use | `ShadowedClOrdIds` remembers those whose use was evicted. |
+
+The comparison also found that a listing gave an order without an instrument the symbol of the previous report.
