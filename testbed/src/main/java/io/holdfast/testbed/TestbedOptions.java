@@ -2,6 +2,7 @@ package io.holdfast.testbed;
 
 import io.holdfast.config.TlsSettings;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.config.file.SitePlan;
 import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.node.local.PortReservation;
@@ -79,6 +80,10 @@ public final class TestbedOptions {
 
     /** Creates a cluster whose cluster.toml ends with {@code settings}, and starts nothing. */
     public TemporaryCluster createCluster(String settings, int learnerCount) {
+        return createCluster(settings, learnerCount, SitePlan.NONE);
+    }
+
+    public TemporaryCluster createCluster(String settings, int learnerCount, SitePlan sites) {
         TemporaryCluster cluster = new TemporaryCluster(
                 parentDirectory,
                 new ClusterPlan(
@@ -88,7 +93,8 @@ public final class TestbedOptions {
                                 Math.min(firmCount, sessionCount),
                                 symbolCount,
                                 selectBasePort())
-                        .withLearnerCount(learnerCount),
+                        .withLearnerCount(learnerCount)
+                        .withSites(sites),
                 settings + (usesControls ? ControlFiles.createSettings() : ""),
                 usesTls);
         if (usesControls) {

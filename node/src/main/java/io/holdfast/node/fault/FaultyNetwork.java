@@ -46,7 +46,7 @@ final class FaultyNetwork implements Network, Agent {
     @Override
     public ListeningSocket listen(InetSocketAddress address, Function<Connection, ConnectionHandler> acceptor) {
         return environment.getNetwork().listen(address, socket -> {
-            FaultyConnection connection = new FaultyConnection(this, NetworkFaults.ALL_PORTS);
+            FaultyConnection connection = new FaultyConnection(this, NetworkFaults.NO_PORT);
             connection.setSocket(socket);
             connection.setHandler(acceptor.apply(connection));
             return connection;

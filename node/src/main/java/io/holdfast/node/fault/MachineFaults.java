@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -71,7 +72,10 @@ public record MachineFaults(
                     Long.parseLong(fields[3]),
                     Long.parseLong(fields[4]),
                     new NetworkFaults(
-                            Integer.parseInt(fields[5]),
+                            Arrays.stream(fields[5].split(",", -1))
+                                    .filter(port -> !port.isEmpty())
+                                    .map(Integer::valueOf)
+                                    .toList(),
                             Boolean.parseBoolean(fields[6]),
                             Boolean.parseBoolean(fields[7]),
                             Long.parseLong(fields[8]),
@@ -91,7 +95,7 @@ public record MachineFaults(
                         maxClusterVersion,
                         syncDelayNs,
                         diskCapacityBytes,
-                        network.dialedPort(),
+                        network.dialedPorts().stream().map(String::valueOf).collect(Collectors.joining(",")),
                         network.blocksSending(),
                         network.blocksReceiving(),
                         network.sendDelayNs(),

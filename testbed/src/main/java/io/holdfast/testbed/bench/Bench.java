@@ -1,5 +1,6 @@
 package io.holdfast.testbed.bench;
 
+import io.holdfast.config.file.SitePlan;
 import io.holdfast.control.CommandException;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
@@ -55,6 +56,11 @@ final class Bench implements AutoCloseable {
         TemporaryCluster newCluster = createCluster(learnerCount);
         preparation.accept(newCluster);
         return startCluster(newCluster);
+    }
+
+    TemporaryCluster replaceCluster(SitePlan sites) {
+        removeCluster();
+        return startCluster(createCluster(0, sites));
     }
 
     /** Replaces the cluster by a new one whose gateways do not run. */
@@ -139,7 +145,11 @@ final class Bench implements AutoCloseable {
     }
 
     private TemporaryCluster createCluster(int learnerCount) {
-        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings(), learnerCount);
+        return createCluster(learnerCount, SitePlan.NONE);
+    }
+
+    private TemporaryCluster createCluster(int learnerCount, SitePlan sites) {
+        TemporaryCluster newCluster = options.testbed.createCluster(options.formatSettings(), learnerCount, sites);
         System.err.println("# cluster in " + newCluster.getDirectory());
         return newCluster;
     }

@@ -80,7 +80,7 @@ final class DrainScenario {
         addFigures(figures, measurement, reconnects);
     }
 
-    private static void rebalanceSessions(SessionMoves moves, List<BrokerEntry> brokers, ActiveLoad load) {
+    static void rebalanceSessions(SessionMoves moves, List<BrokerEntry> brokers, ActiveLoad load) {
         List<SessionMoves.Move> pendingMoves = moves.listMoves(brokers);
         long lossCount = load.getSessionLossCount() + pendingMoves.size();
         moves.startMoves(pendingMoves);

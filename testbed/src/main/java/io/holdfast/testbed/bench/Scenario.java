@@ -39,6 +39,7 @@ enum Scenario {
     GATEWAY_RESTART(GatewayScenarios::runGatewayRestart),
     GATEWAY_TAKEOVER(GatewayScenarios::runGatewayTakeover),
     GATEWAY_DRAIN(DrainScenario::runDrains),
+    SITE_LOSS(SiteLossScenario::runSiteLoss),
     CLUSTER_RESTART(GatewayScenarios::runClusterRestart),
     RESTARTS(RestartScenarios::runRestarts),
     LAGGING_MATCHER(RestartScenarios::runLaggingMatcher),
@@ -99,11 +100,19 @@ enum Scenario {
 
     /** If false, the scenario starts a cluster of its own, which no other can use. */
     boolean usesCommonCluster() {
-        return this != MATCHER_RATE && this != MATCHER_DAY && this != STORAGE_LIMIT && this != MARKET_DATA;
+        return this != MATCHER_RATE
+                && this != MATCHER_DAY
+                && this != STORAGE_LIMIT
+                && this != MARKET_DATA
+                && this != SITE_LOSS;
     }
 
     boolean needsFaultFiles() {
-        return !faultKinds.isEmpty() || this == QUIET_FAILOVER || this == LAGGING_MATCHER || this == STORAGE_LIMIT;
+        return !faultKinds.isEmpty()
+                || this == QUIET_FAILOVER
+                || this == LAGGING_MATCHER
+                || this == SITE_LOSS
+                || this == STORAGE_LIMIT;
     }
 
     void runScenario(Bench bench, Figures figures) {

@@ -88,8 +88,13 @@ final class Steps {
 
     /** Marks a step whose action began at {@code startTime}, which is the present or has just passed. */
     void beginStep(String kind, Instant startTime) {
+        beginStep(kind, startTime, Duration.ZERO);
+    }
+
+    /** Marks a step that keeps a gateway from answering its brokers for up to {@code gatewayOutage}. */
+    void beginStep(String kind, Instant startTime, Duration gatewayOutage) {
         stepStartTime = startTime;
-        load.getRun().markFault(kind);
+        load.getRun().markFault(kind, gatewayOutage);
     }
 
     Instant getStepStartTime() {
