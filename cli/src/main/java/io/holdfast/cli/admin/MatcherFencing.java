@@ -129,12 +129,22 @@ final class MatcherFencing {
         }
         long generation = createGeneration();
         // Each survivor is marked before any hears of the recovery, which it would pass on to the others.
-        for (Generations step : List.of(
-                Generations.INITIAL.raiseSurvivedRecovery(generation), Generations.INITIAL.withRecovery(generation))) {
-            Broadcast.sendToNodes(
-                            client, streamNodes(NodeId.Kind.MATCHER).toList(), Requests.createRaiseGenerations(0, step))
-                    .checkFailures();
+        Broadcast marks = storeOnQuorum(
+                streamNodes(NodeId.Kind.MATCHER).toList(), Generations.INITIAL.raiseSurvivedRecovery(generation));
+        // A matcher whose disk hangs has the mark only in memory, which keeps it a survivor while it runs.
+        if (streamNodes(NodeId.Kind.MATCHER)
+                .anyMatch(matcher -> queryGenerations(matcher).survivedRecovery() < generation)) {
+            marks.checkFailures();
         }
+        storeOnQuorum(marks.confirmedNodes(), Generations.INITIAL.withRecovery(generation));
+    }
+
+    private Broadcast storeOnQuorum(List<NodeId> matchers, Generations generations) {
+        Broadcast broadcast = Broadcast.sendToNodes(client, matchers, Requests.createRaiseGenerations(0, generations));
+        if (!membership.isQuorum(Membership.toSet(broadcast.confirmedNodes()))) {
+            broadcast.checkFailures();
+        }
+        return broadcast;
     }
 
     private NodeId waitForLeader(Predicate<NodeStatus> condition, String failure) {

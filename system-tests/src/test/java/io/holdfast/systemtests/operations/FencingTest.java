@@ -5,6 +5,9 @@ import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.node.fault.FaultFileOption;
+import io.holdfast.node.fault.MachineFaults;
 import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -73,6 +76,27 @@ class FencingTest {
         nodes.wipeNode(MATCHER);
         assertRecovers();
         nodes.killNode(MATCHER);
+        assertRecovers();
+    }
+
+    @Test
+    void forcesRecoveryBesideMatcherWhoseDiskHangs() {
+        Path faultFile = cluster.getDirectory().resolve("faults");
+        MachineFaults.NONE.writeFile(faultFile);
+        nodes.setExtraOptions(
+                node -> node.equals(MATCHER) ? List.of(FaultFileOption.NAME, faultFile.toString()) : List.of());
+        nodes.killAll();
+        List.of(NodeId.ofGateway(0), MATCHER, NodeId.ofMatcher(2)).forEach(nodes::wipeNode);
+        nodes.startNodes(nodes.getConfig().listNodes(NodeId.Kind.MATCHER));
+        waitUntil(
+                "three reachable matchers",
+                () -> nodes.getStatus().listReachableNodes().size() == 3);
+        MachineFaults.NONE.withDeviceState(MachineFaults.DeviceState.HUNG_SYNC).writeFile(faultFile);
+        Polling.sleepFor(FaultFileOption.POLL_INTERVAL.multipliedBy(50));
+
+        runInProcess(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+
+        MachineFaults.NONE.writeFile(faultFile);
         assertRecovers();
     }
 
