@@ -7,6 +7,7 @@ import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.MatcherConfig;
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.node.local.LocalCluster;
@@ -68,6 +69,7 @@ class SiteLossTest {
             engine.expectResponse(formatBuy("B", symbol, 100, "5"), "150=0");
 
             replaceReturningMatchers();
+            addGatewayAtNewSite();
             engine.expectResponse(formatCancel("B2", "B", symbol), "150=4|41=B");
             engine.waitUntilLoggedOn(2);
         }
@@ -85,6 +87,17 @@ class SiteLossTest {
         assertThat(runCommand(cluster, "status").assertExitCode(0))
                 .doesNotContain("retire-site a", "\ngateway-0 ")
                 .contains("retired;");
+    }
+
+    private void addGatewayAtNewSite() {
+        runCommand(cluster, "add-gateway", "--host=127.0.0.1", "--site=d").assertExitCode(0);
+        assertThat(runCommand(cluster, "sessions", "assign-backups", "--json").assertExitCode(0))
+                .contains("F001S01", "F001S02");
+        ClusterFile file = ClusterFile.readFile(nodes.getClusterFile().path());
+        assertThat(file.readBrokers())
+                .allMatch(broker -> broker.gateway().equals("gateway-1")
+                        && broker.backupPort()
+                                == file.config().gateways().get(2).fixPort());
     }
 
     private void replaceReturningMatchers() {

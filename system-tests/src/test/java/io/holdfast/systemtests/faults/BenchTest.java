@@ -61,6 +61,18 @@ class BenchTest {
     }
 
     @Test
+    void losesTheSiteOfTheLeader(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench site-loss --matchers 5 --faults 1 --warm-up 1", directory);
+
+        assertThat(run.output())
+                .contains(
+                        "site-loss.violations 0",
+                        "site-loss.other_sessions.loss.max_ms ",
+                        "site-loss.moved_sessions.max_s ");
+        assertValidExceptForOfferedLoad(run);
+    }
+
+    @Test
     void measuresWithTheControlsOn(@TempDir Path directory) {
         CommandRun run = SmallVenue.runCommand("bench steady --controls --duration 1 --warm-up 1", directory);
 

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Runs the commands that create a cluster of their own, at a size that fits two cores. */
 final class SmallVenue {
-    private static final String OPTIONS = "--matchers 3 --gateways 2 --sessions 20 --firms 5 --symbols 10 --rate 500";
+    private static final String OPTIONS = "--gateways 2 --sessions 20 --firms 5 --symbols 10 --rate 500";
     private static final Duration TIMEOUT = Duration.ofMinutes(15);
 
     private SmallVenue() {}
@@ -17,6 +17,9 @@ final class SmallVenue {
     /** The cluster's temporary directory lies in {@code parentDirectory}. */
     static CommandRun runCommand(String commandLine, Path parentDirectory, String... extraArguments) {
         List<String> arguments = new ArrayList<>(List.of((commandLine + " " + OPTIONS).split(" ")));
+        if (!arguments.contains("--matchers")) {
+            arguments.addAll(List.of("--matchers", "3"));
+        }
         if (!arguments.contains("--resting")) {
             arguments.addAll(List.of("--resting", "1000"));
         }
