@@ -25,6 +25,10 @@ applies from 1,000 responses/s at a gateway.
 Under overload a session alternates about three refusals with one cancel, and a run must commit before the session's next request.
 Refusing at the head of the queue would give runs of three. The gateway therefore refuses a whole stretch of the queue, and then transmits the cancels in it.
 
+Such a run cannot settle its inbound numbers, because an earlier request has no outcome yet. The first version left it at that. After a crash the broker resent
+the whole range, and each refused order also got 150=8, which used up its ClOrdID (seeds 35000000002 and 35000000009). The record now has a bitmap of the refused
+numbers, which joins that of the requests that held copies have answered.
+
 ## A refused replace under overload
 
 Its ClOrdID must join the order's chain before the reject leaves, while earlier requests are still in flight or queued.

@@ -305,6 +305,10 @@
            description="The broker has shown that it has read every report through this index"/>
     <field name="confirmedSeqNum" id="22" type="int64" sinceVersion="5"
            description="The same for every stored message through this MsgSeqNum"/>
+    <field name="firstRefusedSeqNum" id="80" type="int64" sinceVersion="5"
+           description="Above 0: the inbound number for the lowest of refusedBits"/>
+    <field name="refusedBits" id="81" type="int64" sinceVersion="5"
+           description="The inbound numbers above nextInboundSeqNum whose rejects the body has. Their resends get no further answer"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice, BusinessReject or ResponseBlock. With closesSession, empty or an OutputSummary"/>
   </sbe:message>

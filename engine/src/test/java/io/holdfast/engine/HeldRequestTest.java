@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -239,6 +240,36 @@ class HeldRequestTest {
         fixture.applyRequests(hasMoved ? BACKUP : PRIMARY, encodeCancel(hasMoved ? 2 : 1, 11, "b", "R", false));
 
         assertThat(takeReports()).containsExactly("a:4", "b:4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6, 60, 69, 200})
+    void givesNoSecondOutcomeToTheResendOfARequestThatWasRefusedAheadOfALostOne(long firstSeqNum) {
+        sendRefusedSeqNums(/* seqNum= */ 5, firstSeqNum, 0b1001 | 1L << 63);
+        fixture.applyRequests(PRIMARY, encodeOrder(1, firstSeqNum - 1, "D"));
+        sendRefusedSeqNums(/* seqNum= */ 6, firstSeqNum + 70, 0b11);
+        fixture.applyRequests(BACKUP, TestMessages.encodeLogon(session.sessionId, 99, 1000, 99, false));
+        takeReports();
+
+        for (int index : new int[] {0, 1, 3, 4, 62, 63, 69, 70, 71, 72}) {
+            fixture.applyRequests(
+                    BACKUP,
+                    encodeRequest(
+                            2,
+                            firstSeqNum + index,
+                            "R" + index,
+                            "",
+                            request -> request.possDup(Flag.TRUE).refusal(Reason.RESENT_UNSEEN)));
+        }
+
+        assertThat(takeReports()).containsExactly("R1:8", "R4:8", "R62:8", "R69:8", "R72:8");
+    }
+
+    private void sendRefusedSeqNums(long seqNum, long firstRefusedSeqNum, long refusedBits) {
+        session.sendRecord(record -> record.seqNum(seqNum)
+                .reportIndex(3)
+                .firstRefusedSeqNum(firstRefusedSeqNum)
+                .refusedBits(refusedBits));
     }
 
     private byte[] encodeShedReplace(long seqNum, String clOrdId, String origClOrdId) {

@@ -40,8 +40,40 @@ final class AppliedSeqNums {
         while (words.getEndIndex(bitmapId) <= wordIndex) {
             words.appendElement(bitmapId, 0);
         }
-        words.setElement(bitmapId, wordIndex, words.getElement(bitmapId, wordIndex) | (1L << bitIndex));
+        setBits(bitmapId, wordIndex, 1L << bitIndex);
         rows.raiseValue(bitmapId, END_SEQ_NUM, seqNum + 1);
+    }
+
+    /** Adds {@code firstSeqNum} plus the index of each of {@code bits}, and frees the words below {@code minSeqNum}. */
+    void addSeqNums(int bitmapId, long firstSeqNum, long bits, long minSeqNum) {
+        trimBitmap(bitmapId, minSeqNum);
+        long lastSeqNum = firstSeqNum + Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
+        addSeqNum(bitmapId, lastSeqNum, minSeqNum);
+        if (!containsSeqNum(bitmapId, lastSeqNum)) {
+            return;
+        }
+        long skippedCount = Math.max(0, rows.getValue(bitmapId, FIRST_SEQ_NUM) - firstSeqNum);
+        long bitIndex = firstSeqNum + skippedCount - rows.getValue(bitmapId, FIRST_SEQ_NUM);
+        long keptBits = bits >>> skippedCount;
+        long lowBits = keptBits << bitIndex;
+        long highBits = Long.rotateLeft(keptBits, (int) bitIndex) ^ lowBits;
+        setBits(bitmapId, getWordIndex(bitmapId, bitIndex), lowBits);
+        if (highBits != 0) {
+            setBits(bitmapId, getWordIndex(bitmapId, bitIndex) + 1, highBits);
+        }
+    }
+
+    private void setBits(int bitmapId, long wordIndex, long bits) {
+        words.setElement(bitmapId, wordIndex, words.getElement(bitmapId, wordIndex) | bits);
+    }
+
+    private void trimBitmap(int bitmapId, long minSeqNum) {
+        clearIfBelow(bitmapId, minSeqNum);
+        long wordCount = (minSeqNum - rows.getValue(bitmapId, FIRST_SEQ_NUM)) / Long.SIZE;
+        if (rows.getFlag(bitmapId, END_SEQ_NUM) && wordCount > 0) {
+            words.trimList(bitmapId, words.getStartIndex(bitmapId) + wordCount);
+            rows.addValue(bitmapId, FIRST_SEQ_NUM, wordCount * Long.SIZE);
+        }
     }
 
     void prefetchBitmap(int bitmapId, int round, PrefetchQueue queue) {

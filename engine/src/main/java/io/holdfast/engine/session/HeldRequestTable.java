@@ -302,6 +302,13 @@ public final class HeldRequestTable {
                 && appliedSeqNums.containsSeqNum(order.sessionId(), order.inboundSeqNum());
     }
 
+    /** The broker may have to resend these requests together with an earlier one, but they have their outcomes. */
+    void onRequestsRefused(int sessionId, long firstSeqNum, long refusedBits) {
+        if (firstSeqNum > 0 && firstSeqNum <= SessionNumbering.MAX_SEQ_NUM && refusedBits != 0) {
+            appliedSeqNums.addSeqNums(sessionId, firstSeqNum, refusedBits, getUnraisedSeqNum(sessionId));
+        }
+    }
+
     void onInboundRecorded(int sessionId, long nextInboundSeqNum) {
         appliedSeqNums.clearIfBelow(sessionId, nextInboundSeqNum);
         if (rows.getFlag(sessionId, RAISED_SEQ_NUM)) {

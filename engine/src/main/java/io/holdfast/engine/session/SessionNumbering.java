@@ -103,6 +103,7 @@ public final class SessionNumbering {
             }
             if (isConsistent(record)) {
                 advanceFrontier(record);
+                heldRequests.onRequestsRefused(sessionId, record.firstRefusedSeqNum(), record.refusedBits());
             } else {
                 freezeFrontier(clientId, record);
             }

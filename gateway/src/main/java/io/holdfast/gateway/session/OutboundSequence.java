@@ -28,6 +28,8 @@ final class OutboundSequence {
     private int unrecordedCount;
     private long unrecordedPosition;
     private long unrecordedInboundSeqNum;
+    private long firstRefusedSeqNum;
+    private long refusedBits;
 
     private long recordedProgress;
     private long lastHeldSeqNum;
@@ -182,12 +184,30 @@ final class OutboundSequence {
                 output.getMessages(), nextSeqNum++, body, 0, PendingAmendments.NOT_PENDING, false, false);
     }
 
+    boolean canAddRefusedSeqNum(long inboundSeqNum) {
+        return refusedBits == 0 || inboundSeqNum - firstRefusedSeqNum < Long.SIZE;
+    }
+
+    /** Notes that the last queued response refuses {@code inboundSeqNum}, which may follow a request without an outcome. */
+    void addRefusedSeqNum(long inboundSeqNum) {
+        if (inboundSeqNum >= unrecordedInboundSeqNum) {
+            firstRefusedSeqNum = refusedBits == 0 ? inboundSeqNum : firstRefusedSeqNum;
+            refusedBits |= 1L << (inboundSeqNum - firstRefusedSeqNum);
+        }
+    }
+
     /** Appends the record of the queued responses, whose block or only message starts {@code body}. */
     void recordResponses(DirectBuffer body, int length) {
         // The request whose response did not fit in the block has already left the queue.
-        beginRecord().seqNum(nextSeqNum - unrecordedCount).nextInboundSeqNum(unrecordedInboundSeqNum);
+        beginRecord()
+                .seqNum(nextSeqNum - unrecordedCount)
+                .nextInboundSeqNum(unrecordedInboundSeqNum)
+                .firstRefusedSeqNum(firstRefusedSeqNum)
+                .refusedBits(refusedBits);
         output.holdUntil(unrecordedPosition, recordWriter.appendRecord(body, length));
         unrecordedCount = 0;
+        firstRefusedSeqNum = 0;
+        refusedBits = 0;
     }
 
     /** Records the numbering so far and returns the watermark's position in the record stream. */

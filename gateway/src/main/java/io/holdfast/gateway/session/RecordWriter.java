@@ -57,6 +57,8 @@ public final class RecordWriter {
                 .outagePhase(0)
                 .confirmedReportIndex(0)
                 .confirmedSeqNum(0)
+                .firstRefusedSeqNum(0)
+                .refusedBits(0)
                 .closesSession(Flag.FALSE);
     }
 

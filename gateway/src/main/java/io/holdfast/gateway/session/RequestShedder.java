@@ -147,10 +147,11 @@ final class RequestShedder {
         if (request.requestType() == RequestType.REPLACE) {
             appendRefusedReplace(outbound);
         }
+        long inboundSeqNum = request.inboundSeqNum();
         currentRejectSeqNum = outbound.getNextSeqNum();
         flow.markRefused(offset);
         currentRejectSeqNum = 0;
-        run.addResponse(outbound, rejects.getBuffer());
+        run.addEarlyReject(outbound, rejects.getBuffer(), inboundSeqNum);
     }
 
     /** It precedes the reject's record, so it is durable before the reject. It has no copy, because a leader commits it. */

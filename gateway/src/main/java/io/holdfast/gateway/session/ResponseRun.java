@@ -46,6 +46,15 @@ final class ResponseRun {
         }
     }
 
+    /** Like {@link #addResponse}, for the reject of {@code inboundSeqNum}, which may overtake the outcomes of earlier requests. */
+    void addEarlyReject(OutboundSequence outbound, DirectBuffer reject, long inboundSeqNum) {
+        if (!outbound.canAddRefusedSeqNum(inboundSeqNum)) {
+            finishRun(outbound);
+        }
+        addResponse(outbound, reject);
+        outbound.addRefusedSeqNum(inboundSeqNum);
+    }
+
     /** Appends the record of the responses so far, if there are any. */
     void finishRun(OutboundSequence outbound) {
         if (block.getMessageCount() > 0) {
