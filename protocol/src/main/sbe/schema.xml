@@ -1486,5 +1486,12 @@
 
   <!-- Order history on disk: template IDs 500 to 519. -->
 
+  <!-- 500 and 501 are the blocks and index pages in the report store, which have an SBE header only. See docs/order-history.md. -->
+
+  <!-- Leader to gateway: a request of the session has made matching wait for a read of the order history. -->
+  <sbe:message name="HistoryRead" id="502" sinceVersion="5">
+    <field name="sessionId" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Quarantine: template IDs 520 to 539. -->
 </sbe:messageSchema>

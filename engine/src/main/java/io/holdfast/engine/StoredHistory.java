@@ -42,6 +42,7 @@ final class StoredHistory implements HistoryStore {
     private int generation;
     private int retryCount;
     private long nextRetryNs;
+    private long requestReadCount;
 
     /** {@code workers} is asked for an index only when that is first needed. {@code readListener} gets the session of each read. */
     StoredHistory(
@@ -74,6 +75,7 @@ final class StoredHistory implements HistoryStore {
     public void startRead(long[] locators, int sessionId, Consumer<byte[][]> onRead) {
         (sessionId == NO_SESSION ? otherReads : requestReads).add(new Read(locators, onRead, false));
         if (sessionId != NO_SESSION) {
+            requestReadCount++;
             readListener.accept(sessionId);
         }
         startQueuedReads();
@@ -91,6 +93,10 @@ final class StoredHistory implements HistoryStore {
     @Override
     public boolean isRepairing() {
         return retryCount > 0;
+    }
+
+    long getRequestReadCount() {
+        return requestReadCount;
     }
 
     void retryFailedReads(long nowNs) {

@@ -157,6 +157,16 @@ public final class VenueQueries {
         return getState().matching.estimateOpenAttributeBytes();
     }
 
+    /** An order that a request has restored counts again when it is evicted again. */
+    public long getEvictedOrderCount() {
+        return getState().matching.getHistory().getRecordCount();
+    }
+
+    /** Returns how many disk reads the requests have caused since the state was loaded. */
+    public long getHistoryReadCount() {
+        return getState().storedHistory.getRequestReadCount();
+    }
+
     public EngineCounters getCounters() {
         EngineState state = getState();
         state.flushStages();

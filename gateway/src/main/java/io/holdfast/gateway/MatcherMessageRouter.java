@@ -12,6 +12,7 @@ import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
+import io.holdfast.protocol.sbe.HistoryReadDecoder;
 import io.holdfast.protocol.sbe.LateRefusalAppliedDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
@@ -65,6 +66,9 @@ final class MatcherMessageRouter {
                 directory
                         .getLimits()
                         .onBudgetState(budgetState.wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
+            case HistoryReadDecoder.TEMPLATE_ID ->
+                directory.onHistoryRead(
+                        new HistoryReadDecoder().wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
             case FirmSpreadDecoder.TEMPLATE_ID ->
                 directory.onFirmSpread(spread.wrapAndApplyHeader(buffer, offset, header), clock.getNowNs());
             case ResendBatchDecoder.TEMPLATE_ID -> {

@@ -394,6 +394,11 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onHistoryRead(int sessionId) {
+            gatewayOutput.onHistoryRead(sessionId);
+        }
+
+        @Override
         public void onLocalMessage(int sessionId) {
             gatewayOutput.onLocalMessage(sessionId);
         }

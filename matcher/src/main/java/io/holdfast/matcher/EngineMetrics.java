@@ -75,7 +75,18 @@ public final class EngineMetrics {
         samplers.addGauge("cluster_version", "The cluster version in force.", engine::getActiveVersion);
         samplers.addGauge(
                 "resting_orders", "Orders in the books.", () -> counters.get().restingOrderCount());
-        samplers.addGauge("cl_ord_ids", "ClOrdIDs in use.", () -> counters.get().clOrdIdCount());
+        samplers.addGauge(
+                "cl_ord_ids",
+                "ClOrdIDs in use, without those in the order history.",
+                () -> counters.get().clOrdIdCount());
+        samplers.addGauge(
+                "history_orders",
+                "Orders evicted to the order history today.",
+                () -> engine.getVenue().getEvictedOrderCount());
+        samplers.addCounter(
+                "history_reads",
+                "Reads of the order history for which a request has waited.",
+                () -> engine.getVenue().getHistoryReadCount());
         samplers.addGauge(
                 "state_bytes",
                 "Memory of the replicated state.",

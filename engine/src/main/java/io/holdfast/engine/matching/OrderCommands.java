@@ -94,7 +94,10 @@ final class OrderCommands {
         if (state.rules.isVersion2Active()) {
             useLastAcceptedClOrdId(request, order);
         }
-        orders.setClOrdId(order, recorder.storeClOrdId(request, order));
+        int clOrdId = recorder.storeClOrdId(request, order);
+        if (clOrdId != 0) {
+            orders.setClOrdId(order, clOrdId);
+        }
         if (request.type == RequestType.CANCEL) {
             cancelOrder(request, order);
         } else if (request.quantity <= orders.getFilledQuantity(order)) {

@@ -78,7 +78,7 @@ final class RequestHandler {
             recorder.recordRefusal(request);
             return;
         }
-        if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
+        if (request.isTruncated || ((clOrdIds.isFull() || state.texts.isFull()) && !isAppliedAtCapacity(request))) {
             handleUnstorableUpdate(request);
             return;
         }
@@ -96,6 +96,11 @@ final class RequestHandler {
         } else {
             commands.handleAmendment(request);
         }
+    }
+
+    private boolean isAppliedAtCapacity(Request request) {
+        return (request.type == RequestType.CANCEL || request.type == RequestType.MASS_CANCEL)
+                && state.rules.appliesCancelsAtCapacity();
     }
 
     /** A repeat must not look like the refusal of its first use. */

@@ -15,6 +15,7 @@ import io.holdfast.testsupport.ClOrdIdCase.Response;
 import io.holdfast.testsupport.ClOrdIdCase.Step;
 import io.holdfast.testsupport.ClOrdIdCase.StepType;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,5 +86,26 @@ class EngineClOrdIdTest {
                 /* precedesClose= */ false,
                 /* isReceivedToday= */ true,
                 ++fixture.timestampNs);
+    }
+
+    @Test
+    void appliesCancelsWhenTheTableOfClOrdIdsIsFull() {
+        MatchingFixture full = new MatchingFixture(2);
+        full.submitRequests(TestRequest.createBuy(0, "A", 10, 5), TestRequest.createBuy(0, "B", 10, 5));
+        full.fillClOrdIdTable();
+
+        assertThat(full.submitRequests(
+                        TestRequest.createBuy(0, "C", 10, 5),
+                        TestRequest.createCancel(0, "B", "A"),
+                        TestRequest.createCancel(0, "A1", "A"),
+                        TestRequest.createMassCancel(0, "M")))
+                .map(TestReport::reason)
+                .containsExactly(
+                        Reason.CAPACITY_EXHAUSTED,
+                        Reason.DUPLICATE_CL_ORD_ID,
+                        Reason.NONE,
+                        Reason.NONE,
+                        Reason.MASS_CANCEL);
+        assertThat(full.engine.getRestingOrderCount()).isZero();
     }
 }

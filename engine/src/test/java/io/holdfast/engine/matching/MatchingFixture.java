@@ -301,6 +301,11 @@ public final class MatchingFixture {
         engine = createEngine();
     }
 
+    /** Raises the count of the table's allocated words to its limit. */
+    void fillClOrdIdTable() {
+        memory.getRegion("matching.clOrdIds.texts").putInt(0, Integer.MAX_VALUE - 1000);
+    }
+
     long getUsedBytes() {
         return memory.getUsedBytes();
     }

@@ -31,12 +31,19 @@ public final class FirmAccount {
     /** A firm's resends and Logons may take a quarter of the gateway's time. */
     private static final int GATEWAY_TIME_WEIGHT = 4;
 
+    /** All firms wait for a read of the order history. A firm may cause one in this time, after a burst of one second. */
+    private static final long HISTORY_READ_NS = 2_000_000L;
+
+    /** The cost of every report beyond that. The reads are known only afterwards, so this keeps them from coming in bursts. */
+    private static final long HISTORY_REPORT_NS = 1_000_000L;
+
     /** A smaller backlog is that of a cluster that commits. */
     private static final long MIN_BACKLOG_BYTES = 64 * 1024;
 
     private final VenueLimits limits;
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
+    private final TokenBucket historyReads = new TokenBucket(SECOND_NS);
 
     // The firm's part of the gateway's uncommitted records.
     private long backlogBytes;
@@ -83,6 +90,11 @@ public final class FirmAccount {
         }
     }
 
+    public void onHistoryRead(long nowNs) {
+        historyReads.takeTime(HISTORY_READ_NS * getSpreadPercent(nowNs) / 100, nowNs);
+        historyReads.limitOverdraft(SECOND_NS, nowNs);
+    }
+
     /** {@code fillNumber} counts an order's fills from 1, and is 0 for other work. Each drop copy adds half to the cost. */
     long chargeReports(int reportCount, int fillNumber, long inputDelayNs, long nowNs) {
         if (limits.firmWorkRate == 0) {
@@ -92,7 +104,8 @@ public final class FirmAccount {
         long reportNs = SECOND_NS / limits.firmWorkRate;
         work.setCapacityNs(Math.max(BURST_NS, BURST_REPORT_COUNT * reportNs));
         boolean isSlowed = sweepReports.isOverdrawn(nowNs) && (hasRepeatedSweep || inputDelayNs < MAX_INPUT_DELAY_NS);
-        work.takeTime((isSlowed ? SWEEP_REPORT_NS : reportNs) * weightPercent / 100, nowNs);
+        long costNs = historyReads.isOverdrawn(nowNs) ? HISTORY_REPORT_NS : isSlowed ? SWEEP_REPORT_NS : reportNs;
+        work.takeTime(costNs * weightPercent / 100, nowNs);
         boolean isBeyondOverdraft = work.limitOverdraft(MAX_OVERDRAFT_REPORT_COUNT * reportNs, nowNs);
         if (fillNumber > (isBeyondOverdraft ? 0 : MAX_ORDINARY_FILL_COUNT)) {
             if (fillNumber != lastSweepFillNumber + 1) {

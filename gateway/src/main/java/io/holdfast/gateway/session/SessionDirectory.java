@@ -4,6 +4,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.gateway.admission.FirmAccount;
 import io.holdfast.gateway.admission.VenueLimits;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
+import io.holdfast.protocol.sbe.HistoryReadDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +21,13 @@ public final class SessionDirectory {
 
     public VenueLimits getLimits() {
         return limits;
+    }
+
+    public void onHistoryRead(HistoryReadDecoder read, long nowNs) {
+        SessionEntry entry = entriesById.get(read.sessionId());
+        if (entry != null) {
+            entry.getFirm().account().onHistoryRead(nowNs);
+        }
     }
 
     public void onFirmSpread(FirmSpreadDecoder spread, long nowNs) {

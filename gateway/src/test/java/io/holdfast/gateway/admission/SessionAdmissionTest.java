@@ -1,6 +1,7 @@
 package io.holdfast.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.holdfast.config.SessionLimits;
 import io.holdfast.gateway.fixture.SbeMessages;
@@ -40,6 +41,17 @@ class SessionAdmissionTest {
         assertThat(readForOneSecond()).isEqualTo(WORK_RATE);
         nowNs += 60 * SECOND_NS;
         assertThat(readMessages(admission)).isEqualTo(401);
+    }
+
+    @Test
+    void slowsAFirmOnlyWhileItCausesTooManyHistoryReads() {
+        readMessages(admission);
+        IntStream.range(0, 500).forEach(_ -> firm.onHistoryRead(nowNs));
+        assertThat(readForOneSecond()).isEqualTo(WORK_RATE);
+
+        IntStream.range(0, 100_000).forEach(_ -> firm.onHistoryRead(nowNs));
+        assertThat(readForOneSecond()).isBetween(1000, 1200);
+        assertThat(readForOneSecond()).isCloseTo(WORK_RATE, withinPercentage(1));
     }
 
     @Test

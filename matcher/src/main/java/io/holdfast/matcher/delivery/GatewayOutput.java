@@ -8,6 +8,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmSpreadEncoder;
+import io.holdfast.protocol.sbe.HistoryReadEncoder;
 import io.holdfast.protocol.sbe.LateRefusalAppliedEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
@@ -125,6 +126,17 @@ public final class GatewayOutput implements Agent {
         GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
         if (owner != null && replica.isServing()) {
             LateRefusalAppliedEncoder message = new LateRefusalAppliedEncoder()
+                    .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                    .sessionId(sessionId);
+            owner.link.offer(message.buffer(), 0, message.limit());
+        }
+    }
+
+    /** Lets the session's gateway slow a firm that causes too many reads. */
+    public void onHistoryRead(int sessionId) {
+        GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
+        if (owner != null && replica.isLeader()) {
+            HistoryReadEncoder message = new HistoryReadEncoder()
                     .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .sessionId(sessionId);
             owner.link.offer(message.buffer(), 0, message.limit());

@@ -36,9 +36,9 @@ public final class ClOrdIdRecorder {
         this.resolver = resolver;
     }
 
-    /** Uses up the request's ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
+    /** Uses up the request's ClOrdID, which leads to {@code order} unless that is 0, and returns its handle, or 0 if the table is full. */
     public int storeClOrdId(Request request, int order) {
-        return storeClOrdId(request, order, /* staysFree= */ false);
+        return clOrdIds.isFull() ? 0 : storeClOrdId(request, order, /* staysFree= */ false);
     }
 
     /** Returns the ClOrdID's handle. One of an earlier day is reusable, and yields to a reusable one of today. */

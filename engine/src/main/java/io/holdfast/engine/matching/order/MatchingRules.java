@@ -36,6 +36,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** A cancel or mass cancel is applied although the table of ClOrdIDs is full. Its own ClOrdID then stays free. */
+    public boolean appliesCancelsAtCapacity() {
+        return isActive(ClusterVersion.V5);
+    }
+
     /** Finished orders leave the state during the day, so their handles may be reused at any time. */
     public boolean evictsFinishedOrders() {
         return isActive(ClusterVersion.V5);

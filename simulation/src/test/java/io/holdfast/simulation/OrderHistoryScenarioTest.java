@@ -1,0 +1,76 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.GatewaySettings;
+import io.holdfast.config.MatcherSettings;
+import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.platform.simulation.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A broker queries orders that are only on the matchers' disks. */
+class OrderHistoryScenarioTest {
+    private static final int ORDER_COUNT = 6000;
+
+    /** Coprime to ORDER_COUNT, so that the queries name each order once, and consecutive ones name different blocks. */
+    private static final int QUERY_STRIDE = 7;
+
+    private final ClusterPlan plan = createPlan();
+    private final Simulator simulator = new Simulator(1, plan.machines());
+    private final SimulatedCluster cluster = new SimulatedCluster(plan, simulator, new RunReport(simulator, false));
+    private final ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
+
+    @Test
+    void answersEveryQueryAndSlowsTheFirmThatCausesTheReads() {
+        cluster.repairAll();
+        cluster.waitUntilLive();
+        broker.logOn(true);
+        cluster.waitUntil("the Logon", () -> !broker.takeMessages().isEmpty());
+        for (int index = 0; index < ORDER_COUNT; index += 100) {
+            for (int order = index; order < index + 100; order++) {
+                broker.queueMessage("D", "11=" + order + "|55=SYM0|54=1|38=10|40=2|44=5|59=3");
+            }
+            receiveResponses(200);
+        }
+
+        long startNs = simulator.getNowNs();
+        for (int index = 0; index < ORDER_COUNT / 2; index += 100) {
+            for (int query = index; query < index + 100; query++) {
+                broker.queueMessage("H", "11=" + query * QUERY_STRIDE % ORDER_COUNT + "|55=SYM0|54=1");
+            }
+            assertThat(receiveResponses(100))
+                    .allMatch(response -> response.contains("|150=I|") && response.contains("|39=4|"));
+        }
+        assertThat(simulator.getNowNs() - startNs).isBetween(1000 * MILLISECOND_NS, 3000 * MILLISECOND_NS);
+    }
+
+    private List<String> receiveResponses(int count) {
+        broker.flushOutput();
+        List<String> responses = new ArrayList<>();
+        cluster.waitUntil("the responses", () -> {
+            broker.takeMessages().stream()
+                    .filter(message -> message.contains("|35=8|"))
+                    .forEach(responses::add);
+            return responses.size() == count;
+        });
+        return responses;
+    }
+
+    private static ClusterPlan createPlan() {
+        ClusterPlan base =
+                Scenarios.createPlan(ClusterPlan.createConfig(3, 1, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
+                        .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+        MatcherOptions small = MatcherOptions.createForSimulation();
+        MatcherOptions options = new MatcherOptions(
+                small.engineConfig().withHistory(new HistoryConfig(0, 4, 64, 16, 32)),
+                base.matcherOptions().logSizes(),
+                small.linkOptions(),
+                small.deliveryLimits(),
+                small.threading());
+        return new ClusterPlan(base.config(), base.machines(), options, base.maxInFlightCount());
+    }
+}
