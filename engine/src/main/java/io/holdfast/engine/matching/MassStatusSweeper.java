@@ -43,7 +43,7 @@ final class MassStatusSweeper {
 
     MassStatusSweeper(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports) {
         this.jobs = new MassStatusJobs(memory, state);
-        this.credits = new WorkCredits(memory, "matching.statusCredits", REFILL_INTERVAL_NS);
+        this.credits = new WorkCredits(memory, "matching.statusCredits", REFILL_INTERVAL_NS, state.rules);
         this.state = state;
         this.policies = state.policies;
         this.closer = closer;

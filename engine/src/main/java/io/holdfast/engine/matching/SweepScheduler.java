@@ -30,7 +30,8 @@ final class SweepScheduler {
         this.queue = state.sweepQueue;
         this.cancelSweeper = new CancelSweeper(memory, state, closer);
         this.statusSweeper = new MassStatusSweeper(memory, state, closer, reports);
-        this.foregroundCredits = new WorkCredits(memory, "matching.foregroundCredits", FOREGROUND_REFILL_INTERVAL_NS);
+        this.foregroundCredits =
+                new WorkCredits(memory, "matching.foregroundCredits", FOREGROUND_REFILL_INTERVAL_NS, state.rules);
         this.reports = reports;
         this.quantum = quantum;
     }

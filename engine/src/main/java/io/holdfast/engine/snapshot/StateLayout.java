@@ -41,6 +41,9 @@ public final class StateLayout {
                 sequence-runs.first-valid sequence-runs.free-nodes sequence-runs.lists sequence-runs.nodes sessions
                 store.header store.mark-passes venue
                 """);
+        addRegions(
+                new Region(1, ClusterVersion.V5),
+                "matching.statusCredits.chargeTimes matching.foregroundCredits.chargeTimes");
         addRegions(new Region(1, ClusterVersion.V4), "held-requests.lost-epochs venue.day-start");
         addRegions(new Region(1, ClusterVersion.V5), "sessions.confirmations sessions.logon-history");
         addRegions(new Region(1, ClusterVersion.V5), """

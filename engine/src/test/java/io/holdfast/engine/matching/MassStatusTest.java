@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MassStatusTest {
@@ -61,6 +62,21 @@ class MassStatusTest {
         assertThat(fixture.submitRequests(createMassStatus(0, "later")).size()
                         + runBoundedBackgroundWork(MAX_STEP_COUNT).size())
                 .isEqualTo(ORDER_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, THROTTLED", "5, NO_MATCHING_ORDERS"})
+    void backwardClockStepCostsCreditOnlyBeforeVersion5(int clusterVersion, Reason expectedReason) {
+        fixture = new MatchingFixture(WorkLimits.PRODUCTION, clusterVersion);
+        fixture.timestampNs += TimeUnit.HOURS.toNanos(1);
+        fixture.submitRequests(createMassStatus(0, "before"));
+        fixture.finishBackgroundWork();
+        fixture.timestampNs -= TimeUnit.SECONDS.toNanos(30);
+
+        List<TestReport> reports = new ArrayList<>(fixture.submitRequests(createMassStatus(0, "after")));
+        reports.addAll(fixture.finishBackgroundWork());
+
+        assertThat(reports).map(TestReport::reason).containsExactly(expectedReason);
     }
 
     @Test

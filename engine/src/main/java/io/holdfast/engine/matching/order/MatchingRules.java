@@ -46,6 +46,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** Otherwise a backward step of the log time uses up a session's credit for as long as the step. */
+    public boolean keepsCreditAcrossClockSteps() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();
