@@ -18,3 +18,4 @@
 `PlantedBugTest` shows that the checker finds the old rule.
 
 **Cost.** A broker that retries a refused replace under its ClOrdID gets 102=6. A withheld notice is a late response, and a known issue.
+[A proof](../decisions/indistinguishable-cases.md) covers it, and the three cases in which a notice can describe the other order.

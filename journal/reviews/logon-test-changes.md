@@ -31,5 +31,5 @@ A model made these changes. The allowing sentences of the interface:
 | `SequenceChecker`, gap fills | A pending notice or reject may be gap-filled only after a takeover | Also if it was repeated with 97=Y | B: "its earlier number may be gap-filled" |
 | `ExactNumberingChecker` | A gap fill as long as the lease is a takeover | Not before a refused Logon, if the session has more events than the lease. Such a gap fill covers repeated messages. | B |
 | `RequestChecker` | A request that is not gap-filled needs an outcome | Unless its gateway may have failed before a reset. A pending notice still needs the loss of all copies. Only scheduled resets reach this, because the brokers settle before 141=Y. | "If the broker gap-fills a request instead": a reset resends nothing either |
-| `RequestChecker`, `RESPONSE_TIMEOUT` | From the request's write | From the venue's repeated ResendRequest, if the broker's engine has discarded the first and so left its own gap open (seed 7000000036) | "A session's requests take effect in the order sent". Only the new engines reach this. |
+| `RequestChecker`, `RESPONSE_TIMEOUT` | From the request's write | From the venue's repeated ResendRequest, if the broker's engine has discarded the first and so left its own gap open (seeds 7000000036 and 9200000696) | "A session's requests take effect in the order sent". Only the new engines reach this. |
 | `SeedPlanner` | A broker that sends without reading may have a scheduled reset | It has none (seed 9200000028) | "A reset waives only the resend of reports already written to the broker's socket" |

@@ -177,17 +177,20 @@ final class GatewayRecords {
     }
 
     /**
-     * Returns when the venue had to repeat a ResendRequest that the broker discarded, if the request waited behind that gap. Otherwise
-     * returns 0.
+     * Returns when the venue repeated a ResendRequest that the broker had discarded, if the request waited behind that gap, or the
+     * maximum value if the connection ended first. Otherwise returns 0.
      */
     long findRepeatedResendRequestNs(int requestIndex) {
         Integer previousIndex = resendRequestIndexes.lower(requestIndex);
+        if (previousIndex == null
+                || !isOneConnection(previousIndex, requestIndex)
+                || history.getEvent(previousIndex, event).getCode() != Codes.DISCARDED_RESEND_REQUEST) {
+            return 0;
+        }
         Integer nextIndex = resendRequestIndexes.higher(requestIndex);
-        boolean isBehindGap = previousIndex != null
-                && nextIndex != null
-                && isOneConnection(previousIndex, nextIndex)
-                && history.getEvent(previousIndex, event).getCode() == Codes.DISCARDED_RESEND_REQUEST;
-        return isBehindGap ? history.getEvent(nextIndex, event).getTimeNs() : 0;
+        return nextIndex != null && isOneConnection(requestIndex, nextIndex)
+                ? history.getEvent(nextIndex, event).getTimeNs()
+                : Long.MAX_VALUE;
     }
 
     /** Returns whether the request's gateway may have failed before a reset, after which the broker cannot resend it. */

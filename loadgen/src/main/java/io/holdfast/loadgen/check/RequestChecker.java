@@ -221,7 +221,7 @@ final class RequestChecker {
             return;
         }
         long repeatNs = records.findRepeatedResendRequestNs(request.getIndex());
-        long waitNs = waitEndNs - (repeatNs == 0 ? writtenNs : repeatNs);
+        long waitNs = waitEndNs - (repeatNs == 0 ? writtenNs : Math.min(repeatNs, waitEndNs));
         if (waitNs > responseTimeoutNs
                 && !venueEvents.mayDelayResponses(history.getProfile(), new Interval(writtenNs, waitEndNs))
                 && (records.hasLocalResponse(request.getIndex()) || !mayLackNotice.test(request.getIndex()))
