@@ -45,7 +45,7 @@ are real peaks, which shrink only when finished orders leave the state.
 | question | choice | rejected |
 | --- | --- | --- |
 | Who counts | Every matcher, outside the replicated state. A restart gives a firm two thirds of the remaining room again, which converges. | A replicated counter makes each estimate a replay rule for ever. A gateway sees only its part of a firm. |
-| Who cancels | The gateway cancels a session's orders, with a `SuspendSession` record after its last response. It is journaled before the Logout leaves, in an outage too. The leader cancels those of the whole firm, with `SuspendFirm`. | A command of the leader alone could be lost with it after the Logout, and could precede orders that are still queued. A gateway's record alone can arrive long after the suspension. |
+| Who cancels | The gateway cancels a session's orders, with a `SuspendSession` record after its last response. It is journaled before the Logout leaves, in an outage too. The leader cancels those of the sessions that no gateway serves, with `SuspendAbsentSession`. | A command of the leader alone could be lost with it after the Logout, and could precede orders that are still queued. A gateway's record alone can arrive long after the suspension. |
 | An outage | Each gateway gets a share of the room, half of it by its sessions' reports. | Equal shares give the gateway of a session with 11% of the flow 8% of the room for 19% of the flow. |
 | A Logon during the suspension | It lasts until its first application message, which is discarded. A loop of Logons stores nothing. | An allowance for each Logon is unbounded. Refusing the Logon prevents the resend. |
 | Requests before the Logout | They are read and discarded, so that a ResendRequest behind them is served. | Leaving them unread starves an engine that resends its own requests first. |

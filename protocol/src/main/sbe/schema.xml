@@ -514,9 +514,9 @@
     <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- Cancels the open orders of a firm that the leader has suspended, also those of sessions that are not logged on. -->
-  <sbe:message name="SuspendFirm" id="321" sinceVersion="5">
-    <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
+  <!-- Cancels the open orders of a session that no gateway serves, and whose firm the leader has suspended. -->
+  <sbe:message name="SuspendAbsentSession" id="321" sinceVersion="5">
+    <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
   <!-- A row of a change set that sets a firm's limits. A limit of 0 means none. -->

@@ -31,7 +31,7 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
-import io.holdfast.protocol.sbe.SuspendFirmDecoder;
+import io.holdfast.protocol.sbe.SuspendAbsentSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.function.IntConsumer;
@@ -102,8 +102,8 @@ final class CommandApplier {
                 state.matching.refuseStatusJobs(new RefuseStatusJobsDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .sessionId());
-            case SuspendFirmDecoder.TEMPLATE_ID ->
-                suspendFirm(new SuspendFirmDecoder()
+            case SuspendAbsentSessionDecoder.TEMPLATE_ID ->
+                suspendAbsentSession(new SuspendAbsentSessionDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .sessionId());
             case RecordDataLossDecoder.TEMPLATE_ID -> {
@@ -300,9 +300,9 @@ final class CommandApplier {
         return CommandOutcome.OK;
     }
 
-    private void suspendFirm(int sessionId) {
+    private void suspendAbsentSession(int sessionId) {
         if (sessionId >= 0 && sessionId < state.directory.getSessionCount()) {
-            state.matching.cancelFirmOrders(state.directory.getFirmId(sessionId), Reason.FIRM_SUSPENDED);
+            state.matching.cancelSessionOrders(sessionId, Reason.FIRM_SUSPENDED);
         }
     }
 

@@ -43,7 +43,7 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
-import io.holdfast.protocol.sbe.SuspendFirmDecoder;
+import io.holdfast.protocol.sbe.SuspendAbsentSessionDecoder;
 import io.holdfast.protocol.sbe.SuspendSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
@@ -92,7 +92,7 @@ public final class MessageValidator {
                 TickDecoder.class,
                 ClockStepDecoder.class,
                 RefuseStatusJobsDecoder.class,
-                SuspendFirmDecoder.class,
+                SuspendAbsentSessionDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
                 AdvanceArchiveDecoder.class,

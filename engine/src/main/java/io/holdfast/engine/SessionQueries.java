@@ -140,6 +140,11 @@ public final class SessionQueries {
         return getState().sessions.getNextSeqNum(sessionId);
     }
 
+    /** Tells whether a defined session is logged on at a gateway that is not lost. */
+    public boolean isServed(int sessionId) {
+        return getState().sessions.isServed(sessionId);
+    }
+
     /** Returns the gateway at which a defined session is logged on, or -1. */
     public int findConnectedClientId(int sessionId) {
         return getState().sessions.findConnectedClientId(sessionId);

@@ -411,12 +411,7 @@ public final class MatchingEngine {
     }
 
     public void cancelFirmOrders(int firmId) {
-        cancelFirmOrders(firmId, Reason.OPERATOR);
-    }
-
-    /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */
-    public void cancelFirmOrders(int firmId, Reason reason) {
-        state.policies.forEachSession(firmId, sessionId -> cancelSessionOrders(sessionId, reason));
+        state.policies.forEachSession(firmId, sessionId -> cancelSessionOrders(sessionId, Reason.OPERATOR));
     }
 
     /** {@code reason} is OPERATOR or FIRM_SUSPENDED. */

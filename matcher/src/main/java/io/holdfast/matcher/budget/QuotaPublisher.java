@@ -12,7 +12,7 @@ import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsEncoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaEncoder;
-import io.holdfast.protocol.sbe.SuspendFirmEncoder;
+import io.holdfast.protocol.sbe.SuspendAbsentSessionEncoder;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -82,7 +82,7 @@ final class QuotaPublisher {
         });
     }
 
-    /** Only the leader cancels a whole firm's orders, because a gateway's record can be committed long after the suspension. */
+    /** A session's gateway cancels its orders after its last response. The leader does so for the sessions without one. */
     void cancelSuspendedOrders(BitSet suspendedSessions) {
         if (!proposer.isSettled(cancelEntryNumber)) {
             return;
@@ -90,18 +90,22 @@ final class QuotaPublisher {
         SessionQueries sessions = engine.getSessions();
         suspendedSessions.stream()
                 .filter(id -> sessions.getRestingOrderCount(id) > 0 && !sessions.hasPendingSweep(id))
-                .findFirst()
-                .ifPresent(sessionId -> {
-                    if (proposer.appendCommand(buffer, 0, encodeFirmCancel(sessionId))) {
+                .filter(id -> !(canGatewaysCancel() && sessions.isServed(id)))
+                .forEach(sessionId -> {
+                    if (proposer.appendCommand(buffer, 0, encodeCancel(sessionId))) {
                         cancelEntryNumber = proposer.getGatheredEntryNumber();
                     }
                 });
     }
 
+    private boolean canGatewaysCancel() {
+        return engine.getActiveVersion() >= ClusterVersion.V5;
+    }
+
     /** Cluster version 4 has only the operator's command. */
-    private int encodeFirmCancel(int sessionId) {
-        return engine.getActiveVersion() >= ClusterVersion.V5
-                ? new SuspendFirmEncoder()
+    private int encodeCancel(int sessionId) {
+        return canGatewaysCancel()
+                ? new SuspendAbsentSessionEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sessionId(sessionId)
                         .limit()
