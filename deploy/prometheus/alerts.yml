@@ -57,6 +57,19 @@ groups:
         expr: max(holdfast_suspended_sessions) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} sessions have had their orders cancelled and are logged out for a storage budget. The leader's log names the firms."}
+      - alert: HoldfastSheddingLoad
+        expr: sum(rate(holdfast_gateway_shed_requests_total[1m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The venue rejects {{ $value | humanize }} requests a second for overload. holdfast status names the firms."}
+      - alert: HoldfastFirmShed
+        expr: topk(5, sum by (firm) (rate(holdfast_gateway_firm_shed_requests_total[1m]))) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Firm {{ $labels.firm }} sends {{ $value | humanize }} requests a second beyond its share."}
+      - alert: HoldfastLowHeadroom
+        expr: max(holdfast_headroom_percent and holdfast_leader == 1) < 15
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The leader's engine is idle for only {{ $value }}% of the time."}
       - alert: HoldfastSlowResponses
         expr: histogram_quantile(0.99, sum by (le) (rate(holdfast_gateway_response_seconds_bucket[1m]))) > 0.01
         for: 2m

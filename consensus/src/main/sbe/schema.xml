@@ -198,6 +198,8 @@
     <field name="isReply" id="10" type="uint8"/>
     <field name="catchUpBacklogNs" id="11" type="int64" sinceVersion="5"
            description="For how long the margin stays raised because commits have waited for a catch-up"/>
+    <field name="utilizationPercent" id="12" type="int8" sinceVersion="5"
+           description="The recent part of the time in which the state machine had an entry to apply"/>
   </sbe:message>
 
   <!-- A learner asks a voter for the confirmable entries after previousIndex, or with -1 for no more. -->

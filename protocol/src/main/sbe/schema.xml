@@ -657,6 +657,7 @@
     <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus. Over 150 ms: until the next RequestBatch of an outage's records"/>
     <field name="mayHaveCancels" id="25" type="Flag" sinceVersion="4"
            description="Its registration, a held request or the end of a connection is not committed yet"/>
+    <field name="isOverloaded" id="40" type="Flag" sinceVersion="5" description="Its queue of overdue requests keeps growing"/>
   </sbe:message>
 
   <!-- A gateway repeats it to every matcher for as long as its link to another gateway stays closed. -->
@@ -725,6 +726,10 @@
     <field name="dayStartNs" id="30" type="int64" sinceVersion="3"/>
     <field name="dayEndNs" id="31" type="int64" sinceVersion="3"
            description="The next scheduled close, or the maximum value"/>
+    <field name="applyBacklogUs" id="40" type="int32" sinceVersion="5"
+           description="From the leader: for how long its oldest committed entry has waited for the engine"/>
+    <field name="isOverloaded" id="41" type="Flag" sinceVersion="5"
+           description="From the leader: some gateway is overloaded, and this engine is the limit"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->
@@ -862,6 +867,8 @@
     <field name="sessionId" id="1" type="int32" description="Any session of the firm"/>
     <field name="spreadPercent" id="2" type="int32"
            description="The firm's requests at all gateways, in percent of those at its busiest gateway"/>
+    <field name="isOverloaded" id="3" type="Flag" sinceVersion="5"
+           description="It covers 500 ms of an apply backlog, and is sent for every firm that uses several gateways"/>
   </sbe:message>
 
   <!-- ===== Operator links. OperatorCommand is also sent as it is, to the leader. ===== -->
@@ -902,6 +909,9 @@
            description="From the leader: bit n is set if matcher n follows it, has caught up and can write. The leader counts too"/>
     <field name="definitionRevision" id="60" type="int64" sinceVersion="4"
            description="From a matcher: rises with each operator command that changes a session, instrument, firm or the calendar"/>
+    <field name="headroomPercent" id="70" type="int8" sinceVersion="5"
+           description="From a matcher: the part of about the last second in which its engine had no entry to apply"/>
+    <field name="shedding" id="71" type="Flag" sinceVersion="5" description="From a gateway: it rejects requests for overload"/>
     <data name="note" id="18" type="Payload" sinceVersion="2"
            description="UTF-8: what keeps the node from serving, or needs attention"/>
   </sbe:message>
@@ -1380,7 +1390,7 @@
   <sbe:message name="ListHistory" id="163" sinceVersion="3">
     <field name="commandId" id="1" type="int64"/>
     <field name="cursor" id="2" type="int64" description="The file position at which the page ends, or 0 for the end of the file"/>
-    <field name="topic" id="3" type="uint8" description="0 for commands, 1 for outages, 2 for failovers. Since version 4, 3 to 5 for a matcher's copies of them"/>
+    <field name="topic" id="3" type="uint8" description="0 for commands, 1 for outages, 2 for failovers. Since version 4, 3 to 5 for a matcher's copies of them. Since version 5, 6 for overloads and 7 for their copies"/>
     <field name="maxBytes" id="4" type="int32"/>
   </sbe:message>
 

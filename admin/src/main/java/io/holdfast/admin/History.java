@@ -44,7 +44,8 @@ public final class History {
     public enum Topic {
         COMMANDS,
         OUTAGES,
-        FAILOVERS;
+        FAILOVERS,
+        OVERLOADS;
 
         public HistoryFile getOwnFile() {
             return new HistoryFile(this, /* holdsCopies= */ false);

@@ -8,9 +8,13 @@ import java.util.stream.Stream;
 public record HistoryFile(History.Topic topic, boolean holdsCopies) {
     static final String DIRECTORY = "history";
 
-    /** In the order of the topic numbers of ListHistory. */
-    static final List<HistoryFile> ALL = Stream.of(false, true)
-            .flatMap(holdsCopies -> Stream.of(History.Topic.values()).map(topic -> new HistoryFile(topic, holdsCopies)))
+    /** In the order of the topic numbers of ListHistory, in which a later release's topics follow all earlier files. */
+    static final List<HistoryFile> ALL = Stream.of(
+                    List.of(History.Topic.COMMANDS, History.Topic.OUTAGES, History.Topic.FAILOVERS),
+                    List.of(History.Topic.OVERLOADS))
+            .flatMap(topics -> Stream.concat(
+                    topics.stream().map(History.Topic::getOwnFile),
+                    topics.stream().map(History.Topic::getCopyFile)))
             .toList();
 
     public short getNumber() {

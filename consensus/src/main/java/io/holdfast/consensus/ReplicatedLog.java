@@ -104,6 +104,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Reports for how long the state machine has waited for one read. A replica whose disk is stalled does not lead. */
     default void setReadStallNs(long stallNs) {}
 
+    /** Reports the recent part of the time in which the state machine had an entry to apply. */
+    default void setUtilizationPercent(int percent) {}
+
     /**
      * Reports the highest committed entry that a gateway has seen, for the recovery gate.
      *

@@ -79,6 +79,7 @@ public final class GatewayNode implements Agent {
     private final SessionScheduler scheduler;
     private final MatcherMessageRouter router;
     private final IncidentRecorder incidents;
+    private final SheddingReporter shedding;
     private final HistoryReplicator historyReplicator;
     private final MembershipView membership;
     private final PeerLossReporter peerLinks;
@@ -176,6 +177,7 @@ public final class GatewayNode implements Agent {
                         .getMaxBrokerConnectionCount(config.listNodes().size()));
         History history = new History(environment);
         incidents = new IncidentRecorder(environment.getClock(), history, client, metrics);
+        shedding = new SheddingReporter(environment.getClock(), history, directory, metrics);
         client.setFailoverListener(incidents::recordFailover);
         historyReplicator = new HistoryReplicator(history, environment.getClock());
         LinkHandler matcherHandler = historyReplicator.observeLinks(client);
@@ -188,7 +190,7 @@ public final class GatewayNode implements Agent {
                 sessions.getPreloader(),
                 transport,
                 matcherCount,
-                () -> certificates.findProblem(environment.getClock()));
+                () -> certificates.findProblem(environment.getClock()).or(shedding::findNote));
         transport.listen(
                 addresses.getAdminBindAddress(),
                 new AdminLinks(
@@ -245,6 +247,7 @@ public final class GatewayNode implements Agent {
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
         directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
+        directory.getLimits().updateShedding(client.acceptsResponseBlocks(), client.getCommittingNs(), nowNs);
         directory.getLimits().updateRestrictions(records.getUncommittedBytes(), client.getLeaderlessNs(), nowNs);
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
@@ -273,6 +276,7 @@ public final class GatewayNode implements Agent {
             environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
         }
         incidents.pollClient(nowNs);
+        shedding.pollTimer(nowNs);
         historyReplicator.pollTimer(nowNs);
         publishState(nowNs);
         finishShutdownIfDue(nowNs);

@@ -107,7 +107,9 @@ final class IncidentRecorder {
     }
 
     private long countLateResponses() {
-        return metrics.unavailableRejects.getValue() + metrics.pendingNotices.getValue();
+        return metrics.unavailableRejects.getValue()
+                + metrics.shedRequests.getValue()
+                + metrics.pendingNotices.getValue();
     }
 
     private String describeCause(Link leaderLink, long pauseNs) {

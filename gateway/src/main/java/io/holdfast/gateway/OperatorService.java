@@ -45,7 +45,7 @@ final class OperatorService implements LinkHandler {
     private final Preloader preloader;
     private final Transport transport;
     private final int matcherCount;
-    private final Supplier<Optional<String>> logonObstacle;
+    private final Supplier<Optional<String>> noteSource;
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -58,7 +58,7 @@ final class OperatorService implements LinkHandler {
             Preloader preloader,
             Transport transport,
             int matcherCount,
-            Supplier<Optional<String>> logonObstacle) {
+            Supplier<Optional<String>> noteSource) {
         this.client = client;
         this.matcherHandler = matcherHandler;
         this.metrics = metrics;
@@ -66,7 +66,7 @@ final class OperatorService implements LinkHandler {
         this.preloader = preloader;
         this.transport = transport;
         this.matcherCount = matcherCount;
-        this.logonObstacle = logonObstacle;
+        this.noteSource = noteSource;
     }
 
     @Override
@@ -107,7 +107,7 @@ final class OperatorService implements LinkHandler {
         metrics.encodeStatus(status);
         byte[] note = Optional.ofNullable(fixPort.getIsolationCause())
                 .map(cause -> cause + ", so its FIX port is closed")
-                .or(logonObstacle)
+                .or(noteSource)
                 .orElse("")
                 .getBytes(StandardCharsets.UTF_8);
         status.maxVersion(ClusterVersion.LATEST)

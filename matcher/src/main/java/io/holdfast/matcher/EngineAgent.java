@@ -273,6 +273,7 @@ final class EngineAgent implements Agent {
         liveness.advanceClock(inputPollTime.getAsLong(), nowNs);
         lossGate.pollTimer(heldCopies.hasLeader(), heldCopies.isCommittingCopies(), nowNs);
         gatewayOutput.setMaxWindowBytes(lossGate.getMaxWindowBytes());
+        gatewayOutput.setApplyBacklogNs(log.getStatus().applyBacklogNs(), nowNs);
         incidents.pollStatus(log.getStatus(), nowNs);
         int workCount = log.readEvents();
         workCount += proposer.proposeEntry(replica.getTerm());

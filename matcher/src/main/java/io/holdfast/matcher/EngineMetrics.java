@@ -57,6 +57,14 @@ public final class EngineMetrics {
                 "matcher_stalled",
                 "1 while this matcher has no leader, or its disk or matching is over 1 s behind.",
                 () -> metrics.isServing() ? 0 : 1);
+        samplers.addGauge(
+                "headroom_percent",
+                "The part of about the last second in which the engine had no entry to apply.",
+                () -> log.getStatus().headroomPercent());
+        samplers.addGauge(
+                "apply_backlog_microseconds",
+                "For how long the leader's oldest committed entry has waited for the engine.",
+                () -> log.getStatus().applyBacklogNs() / 1000);
         samplers.addGauge("leader", "1 if this matcher is the leader.", () -> replica.isLeader() ? 1 : 0);
         samplers.addGauge(
                 "absent_sessions",

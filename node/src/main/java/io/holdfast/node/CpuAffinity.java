@@ -15,7 +15,7 @@ import java.util.List;
 
 /** The cores on which Linux may run a thread of this process. */
 @SuppressWarnings("restricted")
-final class CpuAffinity {
+public final class CpuAffinity {
     private static final int MASK_WORD_COUNT = 16;
     private static final MethodHandle GET_AFFINITY = findFunction("sched_getaffinity");
     private static final MethodHandle SET_AFFINITY = findFunction("sched_setaffinity");
@@ -23,7 +23,7 @@ final class CpuAffinity {
     private CpuAffinity() {}
 
     /** Returns an empty list if the thread has ended or the system refuses the call. */
-    static List<Integer> getCores(int threadId) {
+    public static List<Integer> getCores(int threadId) {
         return callWithMask(GET_AFFINITY, threadId, new BitSet()).stream()
                 .boxed()
                 .toList();
@@ -34,6 +34,17 @@ final class CpuAffinity {
         BitSet mask = new BitSet();
         cores.forEach(mask::set);
         callWithMask(SET_AFFINITY, threadId, mask);
+    }
+
+    /** Confines the calling thread to {@code cores} during {@code action}. The threads and processes that it starts stay there. */
+    public static void runOnCores(List<Integer> cores, Runnable action) {
+        List<Integer> previousCores = getCores(0);
+        setCores(0, cores);
+        try {
+            action.run();
+        } finally {
+            setCores(0, previousCores);
+        }
     }
 
     private static MethodHandle findFunction(String name) {

@@ -55,8 +55,8 @@ public final class ThreadPlacement {
 
     /** Moves this process's threads whose names start with {@code namePrefix} to the loop cores of a cluster on this host. */
     public static void placeBesideLoops(ClusterConfig config, String namePrefix) {
-        List<String> threadIds = listThreadIds().stream()
-                .filter(threadId -> readName(threadId).startsWith(namePrefix))
+        List<String> threadIds = listThreadIds(THREAD_DIRECTORY).stream()
+                .filter(threadId -> readName(THREAD_DIRECTORY, threadId).startsWith(namePrefix))
                 .toList();
         for (String threadId : threadIds) {
             CoreSets.divideCores(
@@ -65,6 +65,14 @@ public final class ThreadPlacement {
                             config.gateways().size())
                     .ifPresent(sets -> CpuAffinity.setCores(Integer.parseInt(threadId), sets.loopCores()));
         }
+    }
+
+    /** Moves the JIT's threads of another JVM to {@code cores}. */
+    public static void placeCompilerThreads(ProcessHandle process, List<Integer> cores) {
+        File directory = new File("/proc/" + process.pid() + "/task");
+        listThreadIds(directory).stream()
+                .filter(threadId -> readName(directory, threadId).contains(" CompilerThre"))
+                .forEach(threadId -> CpuAffinity.setCores(Integer.parseInt(threadId), cores));
     }
 
     private static int countNodes(Stream<String> hosts, String host) {
@@ -91,7 +99,8 @@ public final class ThreadPlacement {
                     placeNewThreads(coreSets.get()::selectCores);
                 } else if (!placedThreadIds.isEmpty()) {
                     placedThreadIds = List.of();
-                    listThreadIds().forEach(threadId -> CpuAffinity.setCores(Integer.parseInt(threadId), allCores));
+                    listThreadIds(THREAD_DIRECTORY)
+                            .forEach(threadId -> CpuAffinity.setCores(Integer.parseInt(threadId), allCores));
                 }
                 if (newState != state) {
                     listener.accept(newState);
@@ -119,22 +128,22 @@ public final class ThreadPlacement {
     }
 
     private void placeNewThreads(Function<String, List<Integer>> coresByName) {
-        List<String> threadIds = listThreadIds();
+        List<String> threadIds = listThreadIds(THREAD_DIRECTORY);
         if (!threadIds.equals(placedThreadIds)) {
-            threadIds.forEach(threadId ->
-                    CpuAffinity.setCores(Integer.parseInt(threadId), coresByName.apply(readName(threadId))));
+            threadIds.forEach(threadId -> CpuAffinity.setCores(
+                    Integer.parseInt(threadId), coresByName.apply(readName(THREAD_DIRECTORY, threadId))));
         }
         placedThreadIds = threadIds;
     }
 
-    private static List<String> listThreadIds() {
-        return List.of(Objects.requireNonNullElse(THREAD_DIRECTORY.list(), new String[0]));
+    private static List<String> listThreadIds(File directory) {
+        return List.of(Objects.requireNonNullElse(directory.list(), new String[0]));
     }
 
     /** Returns an empty string if the thread has ended. */
-    private static String readName(String threadId) {
+    private static String readName(File directory, String threadId) {
         try {
-            return Files.readString(THREAD_DIRECTORY.toPath().resolve(threadId, "comm"))
+            return Files.readString(directory.toPath().resolve(threadId, "comm"))
                     .strip();
         } catch (IOException e) {
             return "";

@@ -32,6 +32,12 @@ public final class Deadlines {
     /** A leader gets this much time to answer, even if the gateway's own delay has used up the deadline. */
     public static final long MIN_LEADER_WAIT_NS = 400 * MILLISECOND_NS;
 
+    /** A request that a committing leader has left untransmitted for this long starts the load shedding of its firm. */
+    public static final long MAX_QUEUE_WAIT_NS = 1000 * MILLISECOND_NS;
+
+    /** The same for a wait in the socket. It is longer, because one firm's share is only three quarters of the capacity. */
+    public static final long MAX_INPUT_WAIT_NS = 1350 * MILLISECOND_NS;
+
     /** The gateway stops waiting for the cluster, and sends a reject or a pending notice: a <em>late response</em>. */
     public static final long RESPONSE_DEADLINE_NS = 1100 * MILLISECOND_NS;
 
@@ -42,6 +48,9 @@ public final class Deadlines {
 
     /** A connection that a Logon elsewhere waits for is closed if it still has unanswered input. */
     public static final long UNANSWERED_INPUT_TIMEOUT_NS = 1300 * MILLISECOND_NS;
+
+    /** It replaces {@link #RESPONSE_DEADLINE_NS} for a firm that is shed, while the leader commits. */
+    public static final long SHEDDING_RESPONSE_DEADLINE_NS = 1500 * MILLISECOND_NS;
 
     /** The promise: every request has a response by then. */
     public static final long MAX_RESPONSE_TIME_NS = 2000 * MILLISECOND_NS;

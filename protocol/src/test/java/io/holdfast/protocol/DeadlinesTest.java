@@ -36,6 +36,14 @@ class DeadlinesTest {
     }
 
     @Test
+    void loadSheddingStartsBeforeALateResponse() {
+        assertThat(Deadlines.MAX_QUEUE_WAIT_NS).isLessThan(Deadlines.RESPONSE_DEADLINE_NS);
+        assertThat(Math.max(Deadlines.MAX_INPUT_WAIT_NS, Deadlines.SHEDDING_RESPONSE_DEADLINE_NS)
+                        + Deadlines.MIN_LEADER_WAIT_NS)
+                .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+    }
+
+    @Test
     void connectionStaysOpenUntilItsRequestsHaveLateResponses() {
         assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS)
                 .isStrictlyBetween(Deadlines.RESPONSE_DEADLINE_NS, Deadlines.UNANSWERED_INPUT_TIMEOUT_NS);

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.SessionLimits;
 import io.holdfast.platform.simulation.SimulatedCpu;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,11 +58,9 @@ class FairnessScenarioTest {
 
     @Test
     void answersACancelInTimeAfterRepeatedSweeps() {
-        long waitNs = measureCancelWaitNs(/* sweepCount= */ 2);
-
-        KnownIssue.expectFailure(
-                "the cancel's wait",
-                () -> assertThat(waitNs).as("the cancel's wait").isLessThan(2 * SECOND_NS));
+        assertThat(measureCancelWaitNs(/* sweepCount= */ 2))
+                .as("the cancel's wait")
+                .isLessThan(2 * SECOND_NS);
     }
 
     /** The cost stands for code that the JIT has not compiled yet: about 0.3 ms for an order and its report. */

@@ -46,7 +46,7 @@ final class LearnerMember extends ClusterMember {
                 environment,
                 plan.matcherOptions(),
                 () -> SUBSCRIBERS,
-                replica -> new ObservedStateMachine(replica, entryHashes));
+                replica -> new ObservedStateMachine(replica, entryHashes, new ApplyCost(simulator, node)));
         addMetrics(learner.getMetrics());
         return learner;
     }

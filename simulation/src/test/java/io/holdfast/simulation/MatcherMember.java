@@ -17,6 +17,7 @@ import org.agrona.collections.Long2LongHashMap;
 /** A machine that runs a {@link MatcherNode} on the Raft log. */
 final class MatcherMember extends ClusterMember implements LogFactory {
     private final Long2LongHashMap entryHashes;
+    private final ApplyCost applyCost;
     private MatcherNode matcher;
     private ReplicatedLog log;
     private ObservedStateMachine stateMachine;
@@ -24,6 +25,12 @@ final class MatcherMember extends ClusterMember implements LogFactory {
     MatcherMember(int index, ClusterPlan plan, Simulator simulator, RunReport report, Long2LongHashMap entryHashes) {
         super(NodeId.ofMatcher(index), plan, simulator, report);
         this.entryHashes = entryHashes;
+        applyCost = new ApplyCost(simulator, node);
+    }
+
+    /** See {@link ApplyCost}. It outlasts a restart. */
+    void setApplyCost(double leaderRequestNs) {
+        applyCost.setLeaderRequestNs(leaderRequestNs);
     }
 
     ReplicatedLog getLog() {
@@ -58,7 +65,7 @@ final class MatcherMember extends ClusterMember implements LogFactory {
 
     @Override
     public StateMachine decorateReplica(int index, StateMachine replica) {
-        stateMachine = new ObservedStateMachine(replica, entryHashes);
+        stateMachine = new ObservedStateMachine(replica, entryHashes, applyCost);
         return stateMachine;
     }
 

@@ -14,11 +14,14 @@ import org.agrona.collections.Long2LongHashMap;
 final class ObservedStateMachine implements StateMachine {
     private final StateMachine target;
     private final Long2LongHashMap entryHashes;
+    private final ApplyCost cost;
+    private boolean isLeader;
     private boolean isStalled;
     private long checkpointIndex;
 
     /** {@code entryHashes} is shared by all processes of a cluster, and has 0 as its missing value. */
-    ObservedStateMachine(StateMachine target, Long2LongHashMap entryHashes) {
+    ObservedStateMachine(StateMachine target, Long2LongHashMap entryHashes, ApplyCost cost) {
+        this.cost = cost;
         this.target = target;
         this.entryHashes = entryHashes;
     }
@@ -35,7 +38,9 @@ final class ObservedStateMachine implements StateMachine {
 
     @Override
     public boolean applyEntry(long index, long term, long timestampNs, DirectBuffer buffer, int offset, int length) {
-        if (isStalled || !target.applyEntry(index, term, timestampNs, buffer, offset, length)) {
+        if (isStalled
+                || !cost.pollEntry(index, buffer, offset, length, isLeader)
+                || !target.applyEntry(index, term, timestampNs, buffer, offset, length)) {
             return false;
         }
         long hash = computeHash(31 * term + timestampNs, buffer, offset, length) | 1;
@@ -52,6 +57,7 @@ final class ObservedStateMachine implements StateMachine {
 
     @Override
     public void onRoleChanged(Role role, long term) {
+        isLeader = role == Role.LEADER;
         target.onRoleChanged(role, term);
     }
 

@@ -15,7 +15,6 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedCpu;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.platform.simulation.Simulator.Delay;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,11 +73,9 @@ class OutageRecoveryScenarioTest {
                 .outages()
                 .getFirst();
 
-        KnownIssue.expectFailure(
-                "the recovery time",
-                () -> assertThat(outage.rejectsEndMs() - outage.endMs())
-                        .as("the recovery time")
-                        .isLessThan(MAX_RECOVERY_MS));
+        assertThat(outage.rejectsEndMs() - outage.endMs())
+                .as("the recovery time")
+                .isLessThan(MAX_RECOVERY_MS);
     }
 
     private static Simulation createSimulation() {

@@ -1,50 +1,106 @@
 package io.holdfast.simulation;
 
+import static io.holdfast.simulation.Durations.MILLISECOND_NS;
+import static io.holdfast.simulation.Durations.SECOND_NS;
+import static io.holdfast.simulation.OverloadRun.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.platform.simulation.LinkConditions;
-import io.holdfast.testsupport.KnownIssue;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import io.holdfast.loadgen.report.LatencyWindow;
+import io.holdfast.loadgen.report.OverloadSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every node is healthy, and a broker sends a burst of status requests through links that carry a few thousand a second. */
+/** More requests than the matchers apply. All times are simulated. */
 class OverloadScenarioTest {
-    private static final String DESCRIPTION = "rejects with 380=4";
-    private static final Pattern REQUEST_REFERENCE = Pattern.compile("\\|(?:790|45)=(\\d+)");
+    private static final long ONSET_NS = 3000 * MILLISECOND_NS;
+    private static final int STEADY_SECONDS = 2;
+    private static final long MAX_P99_US = 250_000;
 
-    private final SessionVenue venue = new SessionVenue(SessionVenue.Policy.NONE);
+    private final OverloadRun run = new OverloadRun(Duration.ofSeconds(20));
+    private final List<LatencyWindow> windows = new ArrayList<>();
 
-    @Test
-    void answersABurstThatTakesLessThanASecond() {
-        assertAnswersBurst(1000);
+    @ParameterizedTest
+    @CsvSource({"1.5, 85", "3, 70"})
+    void rejectsOnlyTheHeaviestFirmsExcess(double capacityShare, int minAcceptedPercent) {
+        run.runSteps(() -> {
+            long term = run.getTerm();
+            windows.add(run.offerLoad(capacityShare, ONSET_NS));
+            long noticeCount = run.countNotices();
+            windows.add(run.offerLoad(capacityShare, STEADY_SECONDS * SECOND_NS));
+            assertThat(run.countNotices()).as("pending notices").isEqualTo(noticeCount);
+            assertThat(run.simulation.cluster.gateways).anyMatch(gateway -> gateway.getGauge("gateway_shedding") == 1);
+            assertThat(run.simulation.cluster.findLeader().orElseThrow().getGauge("headroom_percent"))
+                    .isLessThan(15);
+            windows.add(run.offerLoad(0.5, 3 * SECOND_NS));
+            assertThat(run.simulation.cluster.gateways).allMatch(gateway -> gateway.getGauge("gateway_shedding") == 0);
+            assertThat(run.getTerm()).as("the term").isEqualTo(term);
+        });
+
+        LatencyWindow steady = windows.get(1);
+        LatencyWindow whole = new LatencyWindow(
+                windows.getFirst().startNs(), windows.getLast().endNs());
+        OverloadSummary all = run.summarizeAll(steady);
+        assertThat(all.getAcceptedCount()).isGreaterThan((long) STEADY_SECONDS * CAPACITY * minAcceptedPercent / 100);
+        assertThat(all.getCancelLatency().p99Us()).isBetween(1L, MAX_P99_US);
+        assertThat(run.summarizeAll(whole).getMaxWaitUs()).isLessThan(2_000_000);
+        assertThat(run.summarizeAll(whole).getLastRefusalNs()).isLessThan(steady.endNs() + 500 * MILLISECOND_NS);
+        assertThat(run.summarizeLightFirms(whole).getRefusedCount()).isZero();
+        assertThat(run.summarizeLightFirms(steady).getLatency().p99Us()).isBetween(1L, MAX_P99_US);
     }
 
     @Test
-    void answersABurstThatTakesMoreThanASecond() {
-        KnownIssue.expectFailure(DESCRIPTION, () -> assertAnswersBurst(20_000));
+    void onlyDelaysABurstThatTakesLessThanASecond() {
+        run.runSteps(() -> {
+            windows.add(run.offerLoad(9, 100 * MILLISECOND_NS));
+            run.offerLoad(0.05, 2 * SECOND_NS);
+        });
+
+        assertThat(run.summarizeAll(windows.getFirst()).getMaxWaitUs()).isGreaterThan(600_000);
+        FloodScenarioTest.assertNoReject(run.simulation);
     }
 
-    private void assertAnswersBurst(int requestCount) {
-        LinkConditions conditions = LinkConditions.IDEAL.withBitsPerSecond(10_000_000);
-        venue.simulator.getNetwork().setAllLinkConditions(conditions);
-        Set<String> unansweredSeqNums = new HashSet<>();
-        for (int index = 0; index < requestCount; index++) {
-            String seqNum = Integer.toString(venue.broker.getNextSeqNum());
-            unansweredSeqNums.add(seqNum);
-            venue.broker.queueMessage("H", "11=X|55=SYM0|54=1|790=" + seqNum);
-        }
+    @Test
+    void keepsSheddingThroughALeaderFailure() {
+        run.runSteps(() -> {
+            windows.add(run.offerLoad(2, ONSET_NS));
+            Scenarios.forceSlowElection(run.simulation);
+            windows.add(run.offerLoad(2, SECOND_NS));
+        });
 
-        venue.broker.flushOutput();
-        venue.runForMs(10_000);
+        LatencyWindow whole = new LatencyWindow(
+                windows.getFirst().startNs(), windows.getLast().endNs());
+        assertThat(run.summarizeAll(windows.getLast()).getRefusedCount()).isPositive();
+        assertThat(run.summarizeLightFirms(whole).getRefusedCount()).isZero();
+        assertThat(run.simulation.report.getCount("brokers PENDING_NOTICES")).isZero();
+    }
 
-        Stream.concat(venue.broker.listMessages("150=I").stream(), venue.broker.listMessages("380=4").stream())
-                .flatMap(response -> REQUEST_REFERENCE.matcher(response).results())
-                .forEach(reference -> unansweredSeqNums.remove(reference.group(1)));
-        assertThat(unansweredSeqNums).isEmpty();
-        assertThat(venue.broker.listMessages("380=4").size()).as(DESCRIPTION).isZero();
-        assertThat(venue.broker.listMessages("150=I")).hasSize(requestCount);
+    @Test
+    void replacesALeaderWhoseEngineAloneIsSlow() {
+        run.runSteps(() -> {
+            MatcherMember leader = run.simulation.cluster.findLeader().orElseThrow();
+            leader.setApplyCost(5 * OverloadRun.REQUEST_NS);
+            run.offerLoad(0.5, 500 * MILLISECOND_NS);
+            assertThat(run.simulation.cluster.findLeader().orElseThrow()).isNotSameAs(leader);
+        });
+
+        FloodScenarioTest.assertNoReject(run.simulation);
+    }
+
+    @Test
+    void replacesALeaderWhoseEngineHangsDuringAnOverload() {
+        run.runSteps(() -> {
+            run.offerLoad(2, ONSET_NS);
+            MatcherMember leader = run.simulation.cluster.findLeader().orElseThrow();
+            leader.getStateMachine().setStalled(true);
+            run.offerLoad(2, 500 * MILLISECOND_NS);
+            assertThat(run.simulation.cluster.findLeader().orElseThrow()).isNotSameAs(leader);
+            leader.getStateMachine().setStalled(false);
+        });
+
+        assertThat(run.simulation.report.getCount("brokers PENDING_NOTICES")).isZero();
     }
 }

@@ -14,6 +14,7 @@ import io.holdfast.loadgen.options.AuditSettings;
 import io.holdfast.loadgen.options.EngineQuirks;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
+import io.holdfast.loadgen.options.RequestMix;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.matcher.MatcherOptions;
@@ -56,6 +57,7 @@ final class SeedPlanner {
     private final boolean delaysCopies;
     private boolean usesLongFields;
     private boolean variesLogons;
+    private int minRate;
 
     /** {@code delaysCopies} selects what {@link LateCopySchedule} needs: time, a backup gateway and many gap fills. */
     SeedPlanner(RandomGenerator random, boolean delaysCopies, Duration minLoadDuration) {
@@ -72,6 +74,7 @@ final class SeedPlanner {
         usesLongFields = seed >= FIRST_LONG_FIELDS_SEED;
         variesLogons = seed >= FIRST_LOGON_SEED;
         closesDay |= variesLogons && !reclaimsReports && random.nextInt(3) == 0;
+        minRate = OverloadSchedule.isUsedBy(seed) ? OverloadSchedule.selectRate(seed) : 0;
         GatewaySettings defaults = GatewaySettings.DEFAULT;
         GatewaySettings gatewaySettings = new GatewaySettings(
                 defaults.logonTimeout(),
@@ -114,13 +117,20 @@ final class SeedPlanner {
                 /* massRequestRatio= */ drawOneIn(2) * 0.03);
         return LoadOptions.builder(plan.createVenue())
                 .setSeed(random.nextLong())
-                .setRate(Draws.drawValue(
-                        random, delaysCopies ? List.of(60, 150, 300) : List.of(10, 30, 30, 60, 60, 60, 150, 500)))
+                .setRate(Math.max(
+                        minRate,
+                        Draws.drawValue(
+                                random,
+                                delaysCopies ? List.of(60, 150, 300) : List.of(10, 30, 30, 60, 60, 60, 150, 500))))
                 .setWarmUp(Duration.ZERO)
                 .setDuration(loadDuration)
                 .setRestingOrderCount(
                         Draws.drawValue(random, delaysCopies ? List.of(20, 300, 300) : List.of(0, 0, 20, 300)))
-                .setTraffic(new TrafficShape(Draws.drawValue(random, List.of(1, 4, 30)), 0, 0))
+                .setTraffic(new TrafficShape(
+                        Draws.drawValue(random, List.of(1, 4, 30)),
+                        0,
+                        0,
+                        minRate > 0 ? OverloadSchedule.MIX : RequestMix.DEFAULT))
                 .setUsesRegulatoryFields(plan.config().controls().calendar() != null)
                 .setUsesLongFields(usesLongFields)
                 .setSessions(variesLogons ? sessions.withQuirks(drawQuirks()) : sessions)

@@ -84,6 +84,7 @@ final class Simulation {
             simulation.learners.ifPresent(SimulatedLearners::startFaults);
             new StorageSchedule(simulation).scheduleShortage();
             LagSchedule.addSyncJitter(simulation);
+            OverloadSchedule.scheduleOverload(simulation);
             if (operations.isUsed()) {
                 operations.scheduleOperations();
                 FaultSchedule.injectFaults(simulation, random, operations.listExcludedFaults());
@@ -95,7 +96,9 @@ final class Simulation {
                 new LagSchedule(simulation, random).injectFaults();
             } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();
-            } else if (plan.config().matchers().size() > 1 && random.nextInt(6) == 0) {
+            } else if (plan.config().matchers().size() > 1
+                    && !OverloadSchedule.isUsedBy(seed)
+                    && random.nextInt(6) == 0) {
                 new MinorityFaultSchedule(simulation, random).injectFaults();
             } else {
                 FaultSchedule.injectFaults(simulation, random, List.of());
@@ -127,6 +130,14 @@ final class Simulation {
 
     Recording getRecording() {
         return fleet.getRecording();
+    }
+
+    void setRate(double rate) {
+        fleet.setRate(rate);
+    }
+
+    void stopLoad() {
+        fleet.requestStop();
     }
 
     long getUnansweredCount() {

@@ -18,11 +18,12 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast history}. */
 @Command(
         name = "history",
-        description = "Print who ran which command, or the outages or failovers, as the nodes recorded them.")
+        description =
+                "Print who ran which command, or the outages, failovers or overloads, as the nodes recorded them.")
 public final class HistoryCommand extends AdminCommand {
     @Parameters(
             paramLabel = "TOPIC",
-            description = "commands, outages or failovers.",
+            description = "commands, outages, failovers or overloads.",
             showDefaultValue = Visibility.NEVER)
     private History.Topic topic = History.Topic.COMMANDS;
 

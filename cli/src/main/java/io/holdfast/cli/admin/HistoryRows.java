@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -23,10 +25,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the history lines of all nodes into one row for each command, outage or failover, oldest first. */
+/** Merges the history lines of all nodes into one row for each command, outage, failover or overload, oldest first. */
 final class HistoryRows {
     /** The nodes notice one outage at slightly different times, and their clocks differ. */
     private static final Duration SAME_OUTAGE_MARGIN = Duration.ofMillis(500);
+
+    private static final int MAX_FIRM_COUNT = 5;
 
     private HistoryRows() {}
 
@@ -40,6 +44,10 @@ final class HistoryRows {
                 groupOutages(sorted).map(HistoryRows::createOutageRow).toList();
             case FAILOVERS ->
                 groupByTerm(sorted).stream().map(HistoryRows::createFailoverRow).toList();
+            case OVERLOADS ->
+                groupByOverlap(sorted).stream()
+                        .map(HistoryRows::createOverloadRow)
+                        .toList();
         };
         return rows.subList(Math.max(0, rows.size() - maxCount), rows.size());
     }
@@ -115,6 +123,41 @@ final class HistoryRows {
         return addDurations(createRow(events.getFirst()), events, "duration", "recovery")
                 .addValue("late_responses", lateCount.isPresent() ? lateCount.getAsLong() : null)
                 .addValue("cause", joinValues(events, "; ", "cause"));
+    }
+
+    /** Each gateway lists its heaviest firms. A period that has not ended has no totals yet. */
+    private static Row createOverloadRow(List<HistoryEvent> events) {
+        Map<String, Long> countsByFirm = new TreeMap<>();
+        for (HistoryEvent event : events) {
+            for (int rank = 0; event.fields().containsKey("firm_" + rank); rank++) {
+                countsByFirm.merge(
+                        event.fields().get("firm_" + rank),
+                        event.findNumber("firm_rejects_" + rank).orElse(0),
+                        Long::sum);
+            }
+        }
+        Instant startTime = events.getFirst().time();
+        Instant endTime =
+                Collections.max(events.stream().map(HistoryRows::getEndTime).toList());
+        OptionalLong rejectCount = streamNumbers(events, "rejects").reduce(Long::sum);
+        if (rejectCount.isEmpty()) {
+            return createRow(events.getFirst())
+                    .addValue("duration_ms", null)
+                    .addValue("rejects", null)
+                    .addValue("firms", null);
+        }
+        return createRow(events.getFirst())
+                .addValue(
+                        "duration_ms",
+                        StatusView.toMillis(startTime.until(endTime).toNanos()))
+                .addValue("rejects", rejectCount.getAsLong())
+                .addValue(
+                        "firms",
+                        countsByFirm.entrySet().stream()
+                                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                                .limit(MAX_FIRM_COUNT)
+                                .map(firm -> firm.getKey() + " (" + firm.getValue() + ")")
+                                .collect(Collectors.joining(", ")));
     }
 
     /** A handover that was started and never took place leaves only its reason, and is no failover. */

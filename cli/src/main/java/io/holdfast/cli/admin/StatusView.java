@@ -61,6 +61,8 @@ final class StatusView {
                 .addValue("sessions", countSessions())
                 .addValue("requests_per_second", requestsPerSecond)
                 .addValue("warnings", listWarnings())
+                .addValue("headroom_percent", findHeadroomPercent().orElse(null))
+                .addValue("shedding", status.isShedding())
                 .addRows("nodes", listNodeRows())
                 .addRows("outages", outages)
                 .addRows("failovers", failovers);
@@ -73,7 +75,11 @@ final class StatusView {
                 + (requestsPerSecond == null ? "" : ", " + requestsPerSecond + " requests/s")
                 + status.findLeader()
                         .map(leader -> ", cluster version " + leader.activeVersion())
-                        .orElse("") + "\n\n"
+                        .orElse("")
+                + findHeadroomPercent()
+                        .map(percent -> ", " + percent + "% headroom")
+                        .orElse("")
+                + (status.isShedding() ? ", SHEDDING LOAD" : "") + "\n\n"
                 + Output.formatTable(listNodeRows())
                 + listWarnings().stream().map(warning -> "\n\n" + warning).collect(Collectors.joining())
                 + formatSection("Recent outages", outages) + formatSection("Recent failovers", failovers);
@@ -103,6 +109,10 @@ final class StatusView {
 
     private @Nullable String getLeaderName() {
         return status.findLeader().map(leader -> leader.node().toString()).orElse(null);
+    }
+
+    private Optional<Integer> findHeadroomPercent() {
+        return status.findLeader().map(NodeStatus::headroomPercent).filter(percent -> percent >= 0);
     }
 
     private int countSessions() {

@@ -164,6 +164,8 @@ class CanStopCommandTest {
                 ClusterVersion.V4,
                 durableIndex,
                 0,
-                0);
+                0,
+                0,
+                false);
     }
 }

@@ -99,7 +99,26 @@ class StatusViewTest {
     @Test
     void showsLagOfHungDiskSkewAndNote() {
         NodeStatus leader = new NodeStatus(
-                NodeId.ofMatcher(0), NodeState.LEADER, null, 2, 90, 90, 0, 0, 0, 0, 0, 0, false, 2, 2, 90, 0, 0);
+                NodeId.ofMatcher(0),
+                NodeState.LEADER,
+                null,
+                2,
+                90,
+                90,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                false,
+                2,
+                2,
+                90,
+                0,
+                0,
+                0,
+                false);
         NodeStatus follower = new NodeStatus(
                 NodeId.ofMatcher(1),
                 NodeState.FOLLOWER,
@@ -118,7 +137,9 @@ class StatusViewTest {
                 2,
                 50,
                 -SECOND_NS,
-                0);
+                0,
+                0,
+                false);
         view.addSample(new ClusterStatus(List.of(leader, follower)), 0);
         assertThat(view.formatText()).containsPattern("matcher-1 +follower +2 +90 +40 +-1000 +3 .*hung");
     }
@@ -129,11 +150,30 @@ class StatusViewTest {
 
     private static NodeStatus createGateway() {
         return new NodeStatus(
-                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 0, false, 2, 2, 0, 0, 0);
+                NodeId.ofGateway(0), NodeState.READY, null, 2, 0, 0, 40, 0, 0, 0, 1, 0, false, 2, 2, 0, 0, 0, 0, false);
     }
 
     private static NodeStatus createMatcher(int index, NodeState state, long term, long requestCount) {
         return new NodeStatus(
-                NodeId.ofMatcher(index), state, null, term, 0, 0, 0, requestCount, 0, 0, 0, 0, false, 2, 2, 0, 0, 0);
+                NodeId.ofMatcher(index),
+                state,
+                null,
+                term,
+                0,
+                0,
+                0,
+                requestCount,
+                0,
+                0,
+                0,
+                0,
+                false,
+                2,
+                2,
+                0,
+                0,
+                0,
+                0,
+                false);
     }
 }

@@ -20,6 +20,14 @@ final class LatencyComparator {
     /** It still lets a hung leader be replaced within a second. */
     private static final long SLOW_SUCCESSOR_HYSTERESIS_NS = 800_000_000;
 
+    private static final int SATURATED_PERCENT = 85;
+
+    /** A leader also delivers the reports, so a follower that is this busy would be saturated as the leader. */
+    private static final int MIN_SHARED_LOAD_PERCENT = 30;
+
+    /** The utilization varies with the commits, and a hung engine has none. */
+    private static final long OVERLOAD_MEMORY_NS = 200_000_000;
+
     /** A link's connect timeout. */
     private static final long MAX_REDIAL_DELAY_NS = 500_000_000;
 
@@ -119,6 +127,7 @@ final class LatencyComparator {
 
         private int successorReachCount = Integer.MAX_VALUE;
         private long redialEndNs = Long.MIN_VALUE;
+        private long overloadEndNs = Long.MIN_VALUE;
 
         Comparison(MemberView peer) {
             this.peer = peer;
@@ -156,7 +165,21 @@ final class LatencyComparator {
                             > nowNs - SLOW_DISK_MEMORY_NS) {
                 hysteresisNs = Math.max(hysteresisNs, SLOW_SUCCESSOR_HYSTERESIS_NS);
             }
+            if (pollOverload(nowNs) && reachNs <= 0) {
+                hysteresisNs = Math.max(hysteresisNs, hysteresis.getMaxHysteresisNs());
+            }
             excess.update(excessNs + reachNs > hysteresisNs && !replica.isResuming(nowNs), nowNs);
+        }
+
+        /** Tells whether the leader's backlog comes from a load that would saturate the other member too. */
+        private boolean pollOverload(long nowNs) {
+            LatencyEstimate leader = replica.isLeading() ? replica.getLatency() : peer.getLatency();
+            LatencyEstimate follower = replica.isLeading() ? peer.getLatency() : replica.getLatency();
+            if (leader.getUtilizationPercent() >= SATURATED_PERCENT
+                    && follower.getUtilizationPercent() >= MIN_SHARED_LOAD_PERCENT) {
+                overloadEndNs = nowNs + OVERLOAD_MEMORY_NS;
+            }
+            return nowNs < overloadEndNs;
         }
 
         /** Tells whether the successor has just gained a member, whose link to the leader may still be redialled. */

@@ -15,6 +15,9 @@ public interface LatencyEstimate {
 
     long getApplyDelayNs();
 
+    /** Returns the recent part of the time in which the state machine had an entry to apply. */
+    int getUtilizationPercent();
+
     /** Returns when the disk was last seen to be slow. */
     long getSlowDiskSeenNs();
 

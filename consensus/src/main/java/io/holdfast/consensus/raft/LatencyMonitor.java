@@ -122,6 +122,7 @@ final class LatencyMonitor {
                 .majorityDelayNs(replica.latency.majorityDelayNs)
                 .diskDelayNs(replica.latency.diskDelayNs)
                 .applyDelayNs(replica.latency.applyDelayNs)
+                .utilizationPercent((byte) replica.latency.utilizationPercent)
                 .jitterNs(replica.detector.getOwnJitterNs())
                 .successorIndex((byte) replica.successorIndex)
                 .reachedMemberCount((short) replica.countReachedMembers(nowNs))

@@ -8,6 +8,7 @@ final class MeasuredLatency implements LatencyEstimate {
     long majorityDelayNs;
     long diskDelayNs;
     long applyDelayNs;
+    int utilizationPercent;
     long slowDiskSeenNs = Long.MIN_VALUE;
 
     @Override
@@ -31,6 +32,11 @@ final class MeasuredLatency implements LatencyEstimate {
     }
 
     @Override
+    public int getUtilizationPercent() {
+        return utilizationPercent;
+    }
+
+    @Override
     public long getSlowDiskSeenNs() {
         return slowDiskSeenNs;
     }
@@ -40,11 +46,13 @@ final class MeasuredLatency implements LatencyEstimate {
         majorityDelayNs = 0;
         diskDelayNs = 0;
         applyDelayNs = 0;
+        utilizationPercent = 0;
     }
 
     @Override
     public String toString() {
         return "gateway " + gatewayDelayNs / 1000 + " us, majority " + majorityDelayNs / 1000 + " us, disk "
-                + diskDelayNs / 1000 + " us, apply " + applyDelayNs / 1000 + " us";
+                + diskDelayNs / 1000 + " us, apply " + applyDelayNs / 1000 + " us, utilization " + utilizationPercent
+                + "%";
     }
 }

@@ -126,6 +126,7 @@ final class Peer implements MemberView, PeerStatus {
         latency.majorityDelayNs = Math.clamp(probe.majorityDelayNs(), 0, MAX_DELAY_NS);
         latency.diskDelayNs = Math.clamp(probe.diskDelayNs(), 0, MAX_DELAY_NS);
         latency.applyDelayNs = Math.clamp(probe.applyDelayNs(), 0, MAX_DELAY_NS);
+        latency.utilizationPercent = Math.clamp(probe.utilizationPercent(), 0, 100);
         reachedMemberCount = probe.reachedMemberCount();
         jitterNs = probe.jitterNs();
     }

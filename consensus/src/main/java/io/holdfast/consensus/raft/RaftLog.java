@@ -281,6 +281,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void setUtilizationPercent(int percent) {
+        replica.latency.utilizationPercent = percent;
+    }
+
+    @Override
     public void setReadStallNs(long stallNs) {
         replica.diskMonitor.setStateReadStallNs(stallNs);
     }

@@ -55,6 +55,10 @@ public record ClusterStatus(List<NodeStatus> nodes) {
         return findLeader().isPresent() && listGateways().stream().allMatch(NodeStatus::isServing);
     }
 
+    public boolean isShedding() {
+        return nodes.stream().anyMatch(NodeStatus::isShedding);
+    }
+
     /** Returns the reachable matchers: followers, so that a read spares the leader, and recovering ones last. */
     public List<NodeStatus> listMatchersForReading() {
         return nodes.stream()

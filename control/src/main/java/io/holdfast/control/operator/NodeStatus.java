@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state null if the node is unreachable, in which case every number is 0
  * @param note why the node is unreachable, what it waits for or what needs attention, else null
+ * @param headroomPercent of a matcher, and negative from a release that does not report it
  * @param healthyMatcherSet every bit is set by a release that does not report it
  */
 public record NodeStatus(
@@ -36,7 +37,9 @@ public record NodeStatus(
         int activeVersion,
         long durableIndex,
         long clockSkewNs,
-        long definitionRevision) {
+        long definitionRevision,
+        int headroomPercent,
+        boolean isShedding) {
     /** Every state that a node reports. */
     public static final List<NodeState> STATES = List.of(
             NodeState.RECOVERING,
@@ -60,7 +63,7 @@ public record NodeStatus(
     }
 
     static NodeStatus createUnreachable(NodeId node, String failure) {
-        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, 0);
+        return new NodeStatus(node, null, failure, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, 0, 0, false);
     }
 
     static NodeStatus decodeMessage(NodeId node, DirectBuffer buffer) {
@@ -85,7 +88,9 @@ public record NodeStatus(
                 decoder.activeVersion(),
                 decoder.durableIndex(),
                 decoder.clockSkewNs(),
-                node.kind() == NodeId.Kind.MATCHER ? Math.max(0, decoder.definitionRevision()) : 0);
+                node.kind() == NodeId.Kind.MATCHER ? Math.max(0, decoder.definitionRevision()) : 0,
+                decoder.headroomPercent(),
+                node.kind() == NodeId.Kind.GATEWAY && decoder.shedding() == Flag.TRUE);
     }
 
     public String getStateName() {

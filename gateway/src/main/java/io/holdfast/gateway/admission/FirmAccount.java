@@ -21,8 +21,14 @@ public final class FirmAccount {
     /** Fills beyond either limit stall all firms. They cost this much, as does every report of their firm until they are paid. */
     private static final long SWEEP_REPORT_NS = 250_000;
 
-    /** After a single sweep, a session whose input has waited this long is read at the ordinary rate, to meet the response deadline. */
-    private static final long MAX_INPUT_DELAY_NS = 1_000_000_000L;
+    /** After a single sweep, a session whose input has waited this long is read at the ordinary rate, so that it is not shed. */
+    private static final long MAX_INPUT_DELAY_NS = 500_000_000L;
+
+    /** Load shedding ends when it has rejected nothing for this long under a committing leader. It outlasts a failover. */
+    private static final long SHEDDING_TIMEOUT_NS = 500_000_000L;
+
+    /** A firm that is shed does not wait for credit, so it gets a larger burst. Half of that is reserved for its cancels. */
+    private static final long SHEDDING_BURST_NS = 80_000_000L;
 
     private static final long SECOND_NS = 1_000_000_000L;
     private static final long MAX_SWEEP_OVERDRAFT_NS = 60 * SECOND_NS;
@@ -53,6 +59,9 @@ public final class FirmAccount {
     /** The last sweep began during a slow period. */
     private boolean hasRepeatedSweep;
 
+    private long sheddingEndNs = Long.MIN_VALUE;
+    private long shedCount;
+
     private int dropCopyCount;
     private int spreadPercent;
     private long spreadExpiryNs = Long.MIN_VALUE;
@@ -63,6 +72,34 @@ public final class FirmAccount {
 
     public void addDropCopies(int count) {
         dropCopyCount += count;
+    }
+
+    /** From now on, the firm's excess requests are rejected instead of delayed. */
+    public void startShedding() {
+        if (limits.isSheddingSupported) {
+            sheddingEndNs = limits.committingClockNs + SHEDDING_TIMEOUT_NS;
+        }
+    }
+
+    public boolean isShedding() {
+        return limits.committingClockNs < sheddingEndNs;
+    }
+
+    public void onRequestsShed(int requestCount) {
+        shedCount += requestCount;
+        startShedding();
+    }
+
+    /** Returns the count of requests that were shed since the last call. */
+    public long takeShedCount() {
+        long count = shedCount;
+        shedCount = 0;
+        return count;
+    }
+
+    /** Tells whether a firm that is shed has credit beyond the reserve for its cancels. */
+    boolean hasSpareCredit(long nowNs) {
+        return limits.firmWorkRate == 0 || !work.isOverdrawn(nowNs - SHEDDING_BURST_NS / 2);
     }
 
     /** Counts a response of the gateway itself, whose records take {@code recordBytes}. */
@@ -102,7 +139,7 @@ public final class FirmAccount {
         }
         long weightPercent = (long) reportCount * (2 + dropCopyCount) * getSpreadPercent(nowNs) / 2;
         long reportNs = SECOND_NS / limits.firmWorkRate;
-        work.setCapacityNs(Math.max(BURST_NS, BURST_REPORT_COUNT * reportNs));
+        work.setCapacityNs(Math.max(isShedding() ? SHEDDING_BURST_NS : BURST_NS, BURST_REPORT_COUNT * reportNs));
         boolean isSlowed = sweepReports.isOverdrawn(nowNs) && (hasRepeatedSweep || inputDelayNs < MAX_INPUT_DELAY_NS);
         long costNs = historyReads.isOverdrawn(nowNs) ? HISTORY_REPORT_NS : isSlowed ? SWEEP_REPORT_NS : reportNs;
         work.takeTime(costNs * weightPercent / 100, nowNs);

@@ -43,6 +43,7 @@ public final class SessionAdmission {
     /** Cancels that were read without credit, less the cancels that have succeeded since. */
     private int unconfirmedCancelCount;
 
+    private boolean isMessageExcess;
     private boolean isAtOrderLimit;
     private boolean isFlooding;
 
@@ -94,9 +95,21 @@ public final class SessionAdmission {
         abuse.takeTokens(LOGON_COST, nowNs);
     }
 
-    /** Charges any message from the broker, which covers its first response. */
-    public void onMessage(int length, long nowNs) {
-        creditNs = firm.chargeReports(1 + length / BYTES_PER_REPORT, 0, inputDelayNs, nowNs);
+    public boolean isShedding() {
+        return firm.isShedding();
+    }
+
+    /** Charges any message from the broker, which covers its first response, unless it is excess that {@code canShed}. */
+    public void onMessage(int length, boolean canShed, long nowNs) {
+        isMessageExcess = canShed && !firm.hasSpareCredit(nowNs);
+        if (!isMessageExcess) {
+            creditNs = firm.chargeReports(1 + length / BYTES_PER_REPORT, 0, inputDelayNs, nowNs);
+        }
+    }
+
+    /** Tells whether the last message is to be rejected, because it exceeds the share of a firm that is shed. */
+    public boolean isMessageExcess() {
+        return isMessageExcess;
     }
 
     /** Counts garbled input, or a message that gets a session-level Reject. */

@@ -11,6 +11,13 @@ public final class VenueLimits {
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
+    boolean isSheddingSupported;
+
+    /** The total time for which a leader has been committing. */
+    long committingClockNs;
+
+    private long lastUpdateNs;
+
     private long backlogBytes;
     private long maxBacklogBytes = Long.MAX_VALUE;
     private BitSet restrictedSessions = new BitSet();
@@ -20,6 +27,13 @@ public final class VenueLimits {
     /** The last rate outlasts an election, so that a flood adds nothing to its backlog. In an outage there is no limit. */
     public void setFirmWorkRate(int rate, long leaderlessNs) {
         firmWorkRate = rate == 0 && leaderlessNs < VALIDITY_NS ? firmWorkRate : rate;
+    }
+
+    /** Load shedding needs a cluster version in which a run of rejects is one record. */
+    public void updateShedding(boolean isSupported, long committingNs, long nowNs) {
+        isSheddingSupported = isSupported;
+        committingClockNs += Math.clamp(nowNs - lastUpdateNs, 0, committingNs);
+        lastUpdateNs = nowNs;
     }
 
     /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */

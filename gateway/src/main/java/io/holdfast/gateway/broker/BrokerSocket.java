@@ -20,6 +20,13 @@ public final class BrokerSocket implements ConnectionHandler {
     static final int TURN_LENGTH = 4 * 1024;
 
     static final int MAX_READ_AHEAD_LENGTH = 256 * 1024;
+
+    /** Under back pressure. It holds all that a broker has outstanding who waits for the responses to 10,000 requests. */
+    private static final int MAX_BACKLOG_LENGTH = 2 * 1024 * 1024;
+
+    /** A connection that is read at its firm's rate is suspended far more often. */
+    private static final long MAX_SUSPENSION_INTERVAL_NS = 100_000_000L;
+
     private static final int SEND_BUFFER_SIZE = 256 * 1024;
 
     /** Suspensions that are closer than this belong to one period of back pressure. */
@@ -40,6 +47,7 @@ public final class BrokerSocket implements ConnectionHandler {
     private long backPressureStartNs;
     private long backPressureEndNs;
     private long backlogDelayNs;
+    private long drainedNs;
     private boolean scheduled;
     private boolean suspended;
     private boolean readEnabled = true;
@@ -54,6 +62,7 @@ public final class BrokerSocket implements ConnectionHandler {
         arrivalNs = scheduler.getNowNs();
         backPressureStartNs = arrivalNs;
         backPressureEndNs = arrivalNs;
+        drainedNs = arrivalNs;
         connection.setSendBufferSize(SEND_BUFFER_SIZE);
     }
 
@@ -80,6 +89,29 @@ public final class BrokerSocket implements ConnectionHandler {
 
     public boolean hasUnparsedInput() {
         return suspended || scheduled;
+    }
+
+    public boolean isUnderBackPressure() {
+        return suspended
+                || (scheduled
+                        && backPressureEndNs != backPressureStartNs
+                        && scheduler.getNowNs() - backPressureEndNs < MAX_SUSPENSION_INTERVAL_NS);
+    }
+
+    /**
+     * Reads ahead in spite of back pressure, and returns for how long the next message has waited. While the kernel's buffer cannot
+     * be emptied, that counts from the last call that has emptied it.
+     */
+    public long pollInputAgeNs() {
+        long nowNs = scheduler.getNowNs();
+        while (!closed && inputBytes.getSize() < (scheduler.budget.isHalfUsed() ? 0 : MAX_BACKLOG_LENGTH)) {
+            // The end of the stream is reported again after the last message.
+            if (input.readFrom(connection, nowNs) != ReadResult.FILLED) {
+                drainedNs = nowNs;
+                break;
+            }
+        }
+        return inputBytes.isEmpty() ? 0 : nowNs - Math.min(drainedNs, input.getHeadReadNs());
     }
 
     /** Returns when the current message was read, or the end of the last suspension if that is later. */

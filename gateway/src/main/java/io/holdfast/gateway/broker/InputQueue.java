@@ -65,6 +65,11 @@ final class InputQueue {
         return reads.getBuffer().getLong(reads.getHeadOffset() + Long.BYTES);
     }
 
+    /** Returns the time of the read that holds the first byte, or of the one before it. Requires a byte. */
+    long getHeadReadNs() {
+        return reads.getBuffer().getLong(reads.getHeadOffset() + Long.BYTES);
+    }
+
     void releaseBudget() {
         bytes.releaseBudget();
         reads.releaseBudget();

@@ -50,6 +50,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** More than the order table adds when it rounds a time up. */
     private static final long DAY_START_MARGIN_NS = 1_000;
 
+    private static final long MAX_PROMPT_COMMIT_NS = 200_000_000L;
     private static final int BATCHES_PER_COMMIT = 8;
     private static final long MAX_BATCH_INTERVAL_NS = 1_000_000;
     private static final int SMOOTHED_COMMIT_COUNT = 16;
@@ -63,6 +64,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final MatcherLinks matchers;
     private final Recipient recipient = new Recipient();
     private final LeaderWaitClock waitClock = new LeaderWaitClock();
+    private final AdmissionWindow admissionWindow = new AdmissionWindow();
     private final BacklogTracker backlog;
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
@@ -98,6 +100,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long dayEntryTerm;
     private long dayEntryIndex;
     private long leaderDirectoryVersion;
+    private int inFlightRequestCount;
+    private long committingSinceNs;
     private long lastProgressNs;
     private long leaderHeardNs;
     private long nowNs;
@@ -197,6 +201,31 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return inFlight.isEmpty() ? getLeaderlessNs() : Math.max(getLeaderlessNs(), nowNs - lastProgressNs);
     }
 
+    /** Returns for how long leaders have been committing without a longer stall than an election's, or 0 without a leader. */
+    public long getCommittingNs() {
+        return leader == null ? 0 : nowNs - committingSinceNs;
+    }
+
+    /** Tells whether a leader commits, with a majority and disks so fast that an outcome would overtake a late response. */
+    public boolean isCommittingPromptly() {
+        return getCommittingNs() > 0 && admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
+    }
+
+    /** Tells the leader whether this gateway's queue keeps growing. */
+    public void setOverloaded(boolean isOverloaded) {
+        matchers.setOverloaded(isOverloaded);
+    }
+
+    /** Tells whether the leader's engine is the cause of some gateway's growing queue. */
+    public boolean isLeaderOverloaded() {
+        return leader != null && leader.isOverloaded;
+    }
+
+    /** See {@link AdmissionWindow#addFirmRequests}. */
+    public void addFirmRequests(double requestCount) {
+        admissionWindow.addFirmRequests(requestCount);
+    }
+
     /** {@code failoverListener} gets the new term and the duration of each failover that has settled. */
     public void setFailoverListener(LongLongConsumer failoverListener) {
         failoverLog.setListener(failoverListener);
@@ -277,6 +306,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     public boolean hasWindow() {
         // nowNs does not show a pause that began in this iteration.
         return !isLimitedToRecords()
+                && admissionWindow.hasCapacity(inFlightRequestCount)
                 && !recipient.isStatusOutdated(environment.getClock().getNanoTime())
                 && inFlight.hasCapacity(windowBytes, recordSlotCount);
     }
@@ -284,6 +314,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
     public long submit(DirectBuffer buffer, int offset, int length) {
         noteFirstInFlight();
+        inFlightRequestCount++;
         return inFlight.add(buffer, offset, length, 0);
     }
 
@@ -325,6 +356,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         waitClock.endIteration(hasAnswers && areRecordsTransmitted, nowNs);
         matchers.endIteration(nowNs);
         followLeader();
+        updateAdmission();
         failoverLog.logIfSettled(inFlight.getCommittedNumber(), recipient.getChangedNs(), nowNs);
         // A failed disk could not delete the file, which would keep this gateway from resuming.
         witnessFile.createIfDue(records.isJournalBypassed() ? 0 : getStallNs(), nowNs);
@@ -449,6 +481,20 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
     }
 
+    private void updateAdmission() {
+        if (isLimitedToRecords || getStallNs() >= Deadlines.MIN_LEADER_WAIT_NS) {
+            committingSinceNs = nowNs;
+        }
+        if (leader != null) {
+            admissionWindow.updateLimit(
+                    leader.applyBacklogNs,
+                    inFlightRequestCount,
+                    inFlight.getCommittedNumber(),
+                    inFlight.getLastNumber(),
+                    nowNs);
+        }
+    }
+
     private void followLeader() {
         MatcherView current = matchers.findLeader(nowNs);
         leader = current;
@@ -535,7 +581,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         for (long next = committedNumber + 1; next <= number; next++) {
             if (inFlight.getRecordPosition(next) != 0) {
                 commitRecord(next);
-            } else if (recordsCommitDelays() && inFlight.isOrderRequest(next)) {
+                continue;
+            }
+            inFlightRequestCount--;
+            if (recordsCommitDelays() && inFlight.isOrderRequest(next)) {
                 commitDelays.onCommitted(inFlight.getOrderReceipt(next), epochNs, nowNs);
             }
         }

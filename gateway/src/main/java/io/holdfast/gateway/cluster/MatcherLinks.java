@@ -32,6 +32,7 @@ final class MatcherLinks {
     private long highestLeaderTerm;
     private boolean isStatusDue;
     private boolean mayHaveCancels = true;
+    private boolean isOverloaded;
     private boolean isTransmissionStalled;
     private boolean hasOutageBacklog;
     private long statusSentNs;
@@ -48,6 +49,10 @@ final class MatcherLinks {
 
     MatcherView getMatcher(Link link) {
         return matchers[link.getPeer().index()];
+    }
+
+    void setOverloaded(boolean isOverloaded) {
+        this.isOverloaded = isOverloaded;
     }
 
     void setMayHaveCancels(boolean mayHaveCancels) {
@@ -181,6 +186,7 @@ final class MatcherLinks {
                     .sentTimeNs(nowNs)
                     .roundTripNs(hasOutageBacklog ? 0 : matcher.roundTrip.getDelayNs(nowNs))
                     .intervalNs(hasOutageBacklog ? BACKLOG_STATUS_INTERVAL_NS : statusIntervalNs)
+                    .isOverloaded(Messages.toFlag(isOverloaded))
                     .mayHaveCancels(Messages.toFlag(mayHaveCancels))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());

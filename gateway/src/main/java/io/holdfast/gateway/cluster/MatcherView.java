@@ -3,6 +3,7 @@ package io.holdfast.gateway.cluster;
 import io.holdfast.platform.DelayEstimator;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Deadlines;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.NodeState;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ final class MatcherView {
     long lastRequestNumber;
     int windowBytes;
     int firmWorkRate;
+    long applyBacklogNs;
+    boolean isOverloaded;
     long directoryVersion;
     long sequenceLease;
 
@@ -71,6 +74,8 @@ final class MatcherView {
         lastRequestNumber = status.lastRequestNumber();
         windowBytes = status.windowBytes();
         firmWorkRate = status.firmWorkRate();
+        applyBacklogNs = Math.max(0, status.applyBacklogUs()) * 1000L;
+        isOverloaded = status.isOverloaded() == Flag.TRUE;
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
         echoedTimeNs = status.echoedTimeNs();

@@ -3,8 +3,10 @@ package io.holdfast.gateway.metrics;
 import io.holdfast.config.Metrics;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.platform.Clock;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +48,10 @@ public final class GatewayMetrics {
             registry.addCounter("gateway_pending_notices", "Requests that got a pending notice.");
     public final Metrics.Counter unavailableRejects =
             registry.addCounter("gateway_unavailable_rejects", "Requests refused for lack of a majority.");
+    public final Metrics.Gauge shedding =
+            registry.addGauge("gateway_shedding", "1 while requests are rejected for overload.");
+    public final Metrics.Counter shedRequests =
+            registry.addCounter("gateway_shed_requests", "Requests rejected for overload.");
     public final Metrics.Counter throttledRequests =
             registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
 
@@ -61,6 +67,7 @@ public final class GatewayMetrics {
     private final Metrics.Histogram responseLatency =
             registry.addHistogram("gateway_response_seconds", "From a request's arrival to its first report.");
     private final Map<DisconnectReason, Metrics.Counter> disconnects = new EnumMap<>(DisconnectReason.class);
+    private final Map<String, Metrics.Counter> shedRequestsByFirm = new HashMap<>();
     private final Histogram recentLatency = new Histogram(1_000, MAX_LATENCY_NS, 2);
     private final Clock clock;
     private long windowStartNs;
@@ -94,6 +101,19 @@ public final class GatewayMetrics {
         Objects.requireNonNull(disconnects.get(reason)).increment();
     }
 
+    /** A {@code count} of 0 starts a new firm's series. */
+    public void addShedRequests(String firm, long count) {
+        shedRequestsByFirm
+                .computeIfAbsent(
+                        firm,
+                        _ -> registry.addCounter(
+                                "gateway_firm_shed_requests",
+                                "One firm's requests rejected for overload.",
+                                "firm",
+                                firm))
+                .add(count);
+    }
+
     /** Closes the latency window once a second. */
     public void updateWindow(long nowNs) {
         if (nowNs - windowStartNs >= WINDOW_NS) {
@@ -106,6 +126,7 @@ public final class GatewayMetrics {
 
     public void encodeStatus(NodeStatusEncoder status) {
         status.requestCount(requests.getValue())
+                .shedding(Messages.toFlag(shedding.getValue() != 0))
                 .latencyP50Ns(recentP50Ns)
                 .latencyP99Ns(recentP99Ns)
                 .failoverCount((int) failovers.getValue())

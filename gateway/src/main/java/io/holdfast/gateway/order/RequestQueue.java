@@ -3,6 +3,8 @@ package io.holdfast.gateway.order;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
+import io.holdfast.protocol.sbe.RequestType;
 import org.agrona.MutableDirectBuffer;
 
 /** One session's OrderRequests from arrival until their first response, oldest first. The transmitted ones lead. */
@@ -17,10 +19,15 @@ public final class RequestQueue {
     private static final int SEQ_NUM_OFFSET = 16;
     private static final int WAIT_CLOCK_OFFSET = 24;
     private static final int LENGTH_OFFSET = 32;
+    private static final int IS_EXCESS_OFFSET = 34;
     private static final int ENTRY_HEADER_LENGTH = 36;
+    private static final int REQUEST_TYPE_OFFSET =
+            Messages.HEADER_LENGTH + OrderRequestEncoder.requestTypeEncodingOffset();
 
     private final ByteQueue entries;
     private long transmitPosition;
+    private long urgentEndPosition;
+    private int untransmittedCancelCount;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
     public RequestQueue(ByteBudget budget) {
@@ -49,19 +56,66 @@ public final class RequestQueue {
     }
 
     /** Adds the request that was encoded at the reserved offset. */
-    public void addRequest(int length, long seqNum, long arrivalNs, long waitClockNs) {
+    public void addRequest(int length, long seqNum, long arrivalNs, long waitClockNs, boolean isExcess) {
         int offset = entries.getOffset(entries.getTail());
         getBuffer().putLong(offset + ARRIVAL_OFFSET, arrivalNs);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, 0);
         getBuffer().putLong(offset + SEQ_NUM_OFFSET, seqNum);
         getBuffer().putLong(offset + WAIT_CLOCK_OFFSET, waitClockNs);
-        getBuffer().putInt(offset + LENGTH_OFFSET, length);
+        getBuffer().putShort(offset + LENGTH_OFFSET, (short) length);
+        getBuffer().putByte(offset + IS_EXCESS_OFFSET, (byte) (isExcess ? 1 : 0));
+        untransmittedCancelCount += isCancel(offset) ? 1 : 0;
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
-    public void transmitNext(RequestSubmitter submitter) {
+    /** Requires {@link #hasUntransmitted}, as the next one does. */
+    public long getNextArrivalNs() {
+        return getBuffer().getLong(entries.getOffset(transmitPosition) + ARRIVAL_OFFSET);
+    }
+
+    public long getNextWaitClockNs() {
+        return getBuffer().getLong(entries.getOffset(transmitPosition) + WAIT_CLOCK_OFFSET);
+    }
+
+    /** Tells whether the request at {@code offset} has arrived beyond the share of a firm that is shed. */
+    public boolean isExcess(int offset) {
+        return getBuffer().getByte(offset - ENTRY_HEADER_LENGTH + IS_EXCESS_OFFSET) != 0;
+    }
+
+    /** Includes the requests among them that were refused. */
+    public long getUntransmittedBytes() {
+        return entries.getTail() - transmitPosition;
+    }
+
+    public int getUntransmittedCancelCount() {
+        return untransmittedCancelCount;
+    }
+
+    /** Tells whether the first untransmitted request is a cancel or mass cancel. */
+    public boolean isNextCancel() {
+        return hasUntransmitted() && isCancel(entries.getOffset(transmitPosition));
+    }
+
+    private boolean isCancel(int entryOffset) {
+        byte type = getBuffer().getByte(entryOffset + ENTRY_HEADER_LENGTH + REQUEST_TYPE_OFFSET);
+        return type == RequestType.CANCEL.value() || type == RequestType.MASS_CANCEL.value();
+    }
+
+    public void markAllUrgent() {
+        urgentEndPosition = entries.getTail();
+    }
+
+    /** Tells whether the first untransmitted request was queued at the last {@link #markAllUrgent}. */
+    public boolean isNextUrgent() {
+        return transmitPosition < urgentEndPosition;
+    }
+
+    /** The leader's time to answer counts from {@code waitClockNs}. */
+    public void transmitNext(RequestSubmitter submitter, long waitClockNs) {
         int offset = entries.getOffset(transmitPosition);
-        int length = getBuffer().getInt(offset + LENGTH_OFFSET);
+        getBuffer().putLong(offset + WAIT_CLOCK_OFFSET, waitClockNs);
+        untransmittedCancelCount -= isCancel(offset) ? 1 : 0;
+        int length = getBuffer().getShort(offset + LENGTH_OFFSET);
         long requestNumber = submitter.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
         transmitPosition += ENTRY_HEADER_LENGTH + length;
@@ -119,7 +173,7 @@ public final class RequestQueue {
             if (entrySeqNum >= seqNum) {
                 return entrySeqNum == seqNum ? offset + ENTRY_HEADER_LENGTH : -1;
             }
-            position += ENTRY_HEADER_LENGTH + getBuffer().getInt(offset + LENGTH_OFFSET);
+            position += ENTRY_HEADER_LENGTH + getBuffer().getShort(offset + LENGTH_OFFSET);
         }
         return -1;
     }
@@ -128,7 +182,7 @@ public final class RequestQueue {
         return getBuffer().getLong(entries.getHeadOffset() + ARRIVAL_OFFSET);
     }
 
-    /** Returns the time of the cluster client's wait clock at which the oldest request was parsed. */
+    /** Returns the time of the cluster client's wait clock at which the oldest request was parsed, or transmitted. */
     public long getHeadWaitClockNs() {
         return getBuffer().getLong(entries.getHeadOffset() + WAIT_CLOCK_OFFSET);
     }
@@ -147,10 +201,11 @@ public final class RequestQueue {
     }
 
     public int getHeadLength() {
-        return getBuffer().getInt(entries.getHeadOffset() + LENGTH_OFFSET);
+        return getBuffer().getShort(entries.getHeadOffset() + LENGTH_OFFSET);
     }
 
     public void removeHead() {
+        untransmittedCancelCount -= getHeadRequestNumber() == 0 && isCancel(entries.getHeadOffset()) ? 1 : 0;
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
         skipRefused();

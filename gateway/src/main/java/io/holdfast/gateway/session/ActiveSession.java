@@ -18,7 +18,6 @@ import io.holdfast.gateway.broker.SocketListener;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.PendingAmendments;
-import io.holdfast.gateway.order.RequestSubmitter;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.Flag;
@@ -50,6 +49,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     boolean queuedForWork;
 
     boolean queuedForTransmit;
+    boolean queuedAsOverdue;
+    boolean hasExcess;
+
+    /** When load shedding last rejected all untransmitted requests. */
+    long shedNs = Long.MIN_VALUE;
+
     long awaitedPosition = OutputQueue.NO_HOLD;
 
     private final LoopClock clock;
@@ -60,7 +65,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final SessionScheduler scheduler;
     private final SessionEntry entry;
     private final SessionAdmission admission;
-    private final RequestSubmitter submitter;
     private final LogonGrant grant;
     private final SessionIdentity identity;
     private final BrokerSocket socket;
@@ -71,6 +75,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final KeepAliveSender keepAlive;
     private final OutboundSequence outbound;
     private final OrderFlow flow;
+    private final InputBacklog inputBacklog;
     private final ReportedOrders orders;
     private final RequestGate gate;
     private final SuspensionLogout suspension;
@@ -112,7 +117,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         this.scheduler = scheduler;
         entry = logon.entry();
         admission = entry.getAdmission();
-        submitter = client::submit;
         socket = logon.socket();
         grant = logon.grant();
         long nowNs = clock.getNowNs();
@@ -121,6 +125,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         delivery = factory.createDeliveryTracker(logon);
         sendingTimes = new SendingTimeEstimator(logon.request().sendingTimeNs(), nowNs);
         flow = factory.createOrderFlow(logon, this::trackRefusal);
+        inputBacklog = new InputBacklog(socket, client, nowNs);
         orders = factory.loadOrders(this, logon);
         protocol = factory.createProtocol(this, identity, logon);
         encoder = factory.createEncoder(entry.getSessionId(), identity);
@@ -298,10 +303,17 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         output.confirmSubscription();
     }
 
-    /** Transmits up to {@code maxCount} requests. Returns true if more are queued. */
-    boolean transmitRequests(int maxCount) {
-        flow.transmitRequests(maxCount, submitter);
-        return flow.hasUntransmitted();
+    OrderFlow getFlow() {
+        return flow;
+    }
+
+    FirmQueue getFirmQueue() {
+        return entry.getFirm().queue();
+    }
+
+    /** Tells whether a request that has waited {@code queueWaitNs} for the window starts the load shedding of its firm. */
+    boolean hasWaitedTooLong(long queueWaitNs) {
+        return queueWaitNs + inputBacklog.getWaitNs() >= Deadlines.MAX_QUEUE_WAIT_NS && flow.hasNextWaitedForLeader();
     }
 
     /** Does what has become possible. Returns true while the session waits for something that sends it no event. */
@@ -376,6 +388,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (client.getStallNs() >= Deadlines.MIN_OUTAGE_NS) {
             protocol.sendDeferredHeartbeats();
         }
+        inputBacklog.measureWait(canRespond(), nowNs);
+        if (inputBacklog.getWaitNs() >= Deadlines.MAX_INPUT_WAIT_NS) {
+            entry.getFirm().account().startShedding();
+        }
         suspension.pollSuspension(nowNs);
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         if (gapDetector.pollDelay(nowNs, socket.isInputSuspended())) {
@@ -413,10 +429,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean canAcceptMessage() {
-        return protocol.canAcceptMessage()
-                && !flow.isFull()
-                && output.canAcceptResponse(client.getSequenceLease())
-                && (hasCredit() || gate.isExempt(socket.peekMessage()));
+        return canRespond() && !flow.isFull() && (hasCredit() || gate.isExempt(socket.peekMessage()));
+    }
+
+    private boolean canRespond() {
+        return protocol.canAcceptMessage() && output.canAcceptResponse(client.getSequenceLease());
     }
 
     @Override
@@ -429,7 +446,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         recoveryHold.onBrokerMessage(message.getMsgType());
         trackDelivery(message);
         socket.endBacklogIfCaughtUp(message, clock.getEpochNs());
-        admission.onMessage(length, clock.getNowNs());
+        admission.onMessage(length, gate.canShed(message), clock.getNowNs());
         if (MsgTypes.isSessionMessage(message.getMsgType()) || suspension.admitApplicationMessage(clock.getNowNs())) {
             protocol.onMessage(message, offset, length, clock.getNowNs(), clock.getEpochNs());
             if (!protocol.canAcceptMessage()) {
@@ -511,7 +528,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             onOutputQueued();
         } else if (flow.addRequest(message, refusal, socket.getArrivalNs(), protocol)) {
             massAnswers.onRequest(message.getMsgType());
-            scheduler.scheduleTransmit(this);
+            scheduler.scheduleTransmit(this, admission.isMessageExcess());
         }
     }
 

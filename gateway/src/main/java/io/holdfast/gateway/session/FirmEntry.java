@@ -3,11 +3,16 @@ package io.holdfast.gateway.session;
 import io.holdfast.config.FairShare;
 import io.holdfast.gateway.admission.FirmAccount;
 import io.holdfast.gateway.order.OrderTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 
 /** A firm's sessions, and what they share at this gateway. {@code firmCount} supplies the number of all firms. */
-record FirmEntry(FirmAccount account, List<SessionEntry> sessions, IntSupplier firmCount) {
+record FirmEntry(FirmAccount account, FirmQueue queue, List<SessionEntry> sessions, IntSupplier firmCount) {
+    FirmEntry(FirmAccount account, IntSupplier firmCount) {
+        this(account, new FirmQueue(account), new ArrayList<>(), firmCount);
+    }
+
     /** Tells whether the firm may have another open order in {@code table}. */
     boolean hasOrderCapacity(OrderTable table) {
         double capacity = (double) table.getMaxOpenOrderCount();

@@ -32,6 +32,8 @@ final class OrderFlow {
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
 
+    private static final int MAX_CANCEL_BACKLOG_COUNT = 1024;
+    private static final long MAX_CANCEL_BACKLOG_NS = 500_000_000L;
     private static final int WAIT_DECAY_DIVISOR = 8;
     private static final int MAX_GAP_INDEX = 1 << 23;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
@@ -120,7 +122,15 @@ final class OrderFlow {
     boolean isFull() {
         return queue.getSizeBytes() + massQueries.getSizeBytes()
                         >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
-                || (isHeadPastDeadline() && !hasHeadWaitedForLeader());
+                || (isHeadPastDeadline() && !hasHeadWaitedForLeader())
+                || hasCancelBacklog();
+    }
+
+    /** Such cancels exceed their firm's share. More of them would become late, and their holds would go ahead of all other firms. */
+    private boolean hasCancelBacklog() {
+        return queue.getUntransmittedCancelCount() >= MAX_CANCEL_BACKLOG_COUNT
+                && admission.isShedding()
+                && Math.min(getTransmitWaitNs(), client.getCommittingNs()) >= MAX_CANCEL_BACKLOG_NS;
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -178,16 +188,26 @@ final class OrderFlow {
             }
             lastMassQuerySeqNum = seqNum;
         }
-        queue.addRequest(length, seqNum, arrivalNs, client.getWaitClockNs());
+        queue.addRequest(length, seqNum, arrivalNs, client.getWaitClockNs(), admission.isMessageExcess());
         accountQueuedBytes(sizeBefore);
         metrics.requests.increment();
         return true;
     }
 
-    void transmitRequests(int maxCount, RequestSubmitter submitter) {
-        for (int count = 0; count < maxCount && queue.hasUntransmitted(); count++) {
-            queue.transmitNext(submitter);
-        }
+    /** A request that has waited for the window needs no notice just before a prompt leader answers it. */
+    void transmitNext(RequestSubmitter submitter) {
+        queue.transmitNext(
+                submitter, client.isCommittingPromptly() ? client.getWaitClockNs() : queue.getNextWaitClockNs());
+    }
+
+    /** Returns the age of the first untransmitted request, or 0. */
+    long getTransmitWaitNs() {
+        return queue.hasUntransmitted() ? clock.getNowNs() - queue.getNextArrivalNs() : 0;
+    }
+
+    /** False if the gateway itself is slow. */
+    boolean hasNextWaitedForLeader() {
+        return hasWaitedForLeader(queue.getNextWaitClockNs());
     }
 
     /** Removes the request that a report answers. Earlier ones get no report, or are mass queries that wait for their turn. */
@@ -290,7 +310,14 @@ final class OrderFlow {
     private boolean isHeadPastDeadline(long leadTimeNs) {
         return !queue.isEmpty()
                 && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs()
-                        >= Math.max(computeMaxWaitNs(client.getLeaderlessNs()), runIntervalNs.getAsLong());
+                        >= Math.max(getMaxWaitNs(), runIntervalNs.getAsLong());
+    }
+
+    /** When load shedding starts, a second's cancels are waiting. To hold them would only delay their outcomes. */
+    private long getMaxWaitNs() {
+        return admission.isShedding() && client.isCommittingPromptly()
+                ? Deadlines.SHEDDING_RESPONSE_DEADLINE_NS
+                : computeMaxWaitNs(client.getLeaderlessNs());
     }
 
     private boolean hasHeadWaitedForLeader() {

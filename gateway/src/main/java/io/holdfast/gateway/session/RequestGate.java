@@ -70,9 +70,21 @@ record RequestGate(
         return new UnsafeBuffer(body);
     }
 
+    /** Tells whether {@code message} is rejected if it exceeds its firm's share, instead of waiting for credit. */
+    boolean canShed(FixMessage message) {
+        int msgType = message.getMsgType();
+        return entry.getAdmission().isShedding()
+                && (msgType == MsgTypes.NEW_ORDER_SINGLE
+                        || msgType == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST
+                        || msgType == MsgTypes.ORDER_STATUS_REQUEST
+                        || msgType == MsgTypes.ORDER_MASS_STATUS_REQUEST)
+                && !message.getFlag(Tags.POSS_DUP_FLAG)
+                && !message.getFlag(Tags.POSS_RESEND);
+    }
+
     /** Tells whether a session without credit may send {@code message}, which is null if it is not complete yet. */
     boolean isExempt(@Nullable FixMessage message) {
-        if (message == null) {
+        if (message == null || canShed(message)) {
             return true;
         }
         // Only the answer to one mass cancel shows whether the next has anything to cancel.

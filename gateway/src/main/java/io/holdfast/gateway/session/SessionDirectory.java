@@ -4,10 +4,11 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.gateway.admission.FirmAccount;
 import io.holdfast.gateway.admission.VenueLimits;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HistoryReadDecoder;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,16 @@ public final class SessionDirectory {
 
     public void onFirmSpread(FirmSpreadDecoder spread, long nowNs) {
         SessionEntry entry = entriesById.get(spread.sessionId());
-        if (entry != null) {
+        if (entry != null && spread.isOverloaded() == Flag.TRUE) {
+            entry.getFirm().queue().setSpread(spread.spreadPercent(), nowNs);
+        } else if (entry != null) {
             entry.getFirm().account().onSpread(spread.spreadPercent(), nowNs);
         }
+    }
+
+    /** Passes the name of each firm, and the count of its requests that were shed since the last call. */
+    public void takeShedCounts(ObjLongConsumer<String> consumer) {
+        firmsByName.forEach((name, firm) -> consumer.accept(name, firm.account().takeShedCount()));
     }
 
     public int getSessionCount() {
@@ -72,7 +80,7 @@ public final class SessionDirectory {
         }
         version = definitionVersion;
         FirmEntry firm = firmsByName.computeIfAbsent(
-                definition.firm(), _ -> new FirmEntry(new FirmAccount(limits), new ArrayList<>(), firmsByName::size));
+                definition.firm(), _ -> new FirmEntry(new FirmAccount(limits), firmsByName::size));
         SessionEntry entry =
                 entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition, firm, limits));
         entry.setDefinition(definition, firm);

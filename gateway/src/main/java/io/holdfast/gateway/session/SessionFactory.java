@@ -113,6 +113,14 @@ public final class SessionFactory {
         return new OrderFlow(clock, client, translator, totalQueued, metrics, logon, run::getIntervalNs, trackRefusal);
     }
 
+    TransmitScheduler createTransmitScheduler() {
+        return new TransmitScheduler(client, clock);
+    }
+
+    SheddingPolicy createSheddingPolicy(TransmitScheduler scheduler) {
+        return new SheddingPolicy(client, clock, scheduler, metrics);
+    }
+
     RequestGate createGate(SessionEntry entry, ReportedOrders orders, OrderFlow flow, OutboundSequence outbound) {
         return new RequestGate(
                 clock, rejects, metrics, orderTable, entry, orders, flow, outbound, new UnansweredClOrdIds());

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the active sessions their turns: at the cluster client's window, at their sockets and at their timers. */
 public final class SessionScheduler {
-    /** Requests that one session may transmit before the next one's turn. */
-    private static final int TRANSMIT_QUANTUM = 16;
-
     /** A response leaves only after the journal has had its turn, so one step must not run through a whole backlog. */
     private static final long MAX_STEP_NS = 5_000_000L;
 
@@ -31,7 +28,8 @@ public final class SessionScheduler {
     private final Clock clock;
     private final LogonRestarter restarter;
     private final ArrayList<ActiveSession> sessions = new ArrayList<>();
-    private final ArrayDeque<ActiveSession> transmitQueue = new ArrayDeque<>();
+    private final TransmitScheduler transmitScheduler;
+    private final SheddingPolicy shedding;
     private final ArrayDeque<ActiveSession> workQueue = new ArrayDeque<>();
     private final PriorityQueue<ActiveSession> releaseQueue =
             new PriorityQueue<>((first, second) -> Long.compare(first.awaitedPosition, second.awaitedPosition));
@@ -59,6 +57,8 @@ public final class SessionScheduler {
         this.factory = factory;
         this.client = client;
         this.records = records;
+        transmitScheduler = factory.createTransmitScheduler();
+        shedding = factory.createSheddingPolicy(transmitScheduler);
         mover = new SessionMover(records);
         this.clock = clock;
         this.restarter = restarter;
@@ -141,25 +141,20 @@ public final class SessionScheduler {
         }
     }
 
-    /** Drains the sessions' queues round-robin into the cluster client's window. */
+    /** Drains the sessions' queues into the cluster client's window. */
     public void transmitRequests() {
-        while (!transmitQueue.isEmpty() && client.hasWindow()) {
-            ActiveSession session = transmitQueue.remove();
-            session.queuedForTransmit = session.transmitRequests(TRANSMIT_QUANTUM);
-            if (session.queuedForTransmit) {
-                transmitQueue.add(session);
-            }
-        }
+        shedding.transmitRequests();
     }
 
     /** Tells whether a session waits for something that sends it no event. */
     public boolean hasWaitingSessions() {
-        return !workQueue.isEmpty() || hasReleasedSession() || mover.hasPendingMoves();
+        return !workQueue.isEmpty() || hasReleasedSession() || mover.hasPendingMoves() || shedding.hasWaitingRequests();
     }
 
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
         mover.logOutNextIfDue(client.getLeaderLink() != null, nowNs);
+        shedding.shedRequests();
         runTimers(nowNs);
         while (!closingPositions.isEmpty() && closingPositions.peekLong() <= records.getCommittedPosition()) {
             closingPositions.pollLong();
@@ -196,11 +191,9 @@ public final class SessionScheduler {
         }
     }
 
-    void scheduleTransmit(ActiveSession session) {
-        if (!session.queuedForTransmit) {
-            session.queuedForTransmit = true;
-            transmitQueue.add(session);
-        }
+    void scheduleTransmit(ActiveSession session, boolean isRequestExcess) {
+        shedding.onRequestQueued(session, isRequestExcess);
+        transmitScheduler.scheduleSession(session);
     }
 
     void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon, byte[] logonBytes) {

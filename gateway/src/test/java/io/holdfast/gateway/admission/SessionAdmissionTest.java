@@ -217,7 +217,7 @@ class SessionAdmissionTest {
     private int readMessages(SessionAdmission session) {
         int messageCount = 0;
         for (; session.hasCredit(nowNs) && messageCount < MAX_ATTEMPT_COUNT; messageCount++) {
-            session.onMessage(200, nowNs);
+            session.onMessage(200, /* canShed= */ false, nowNs);
         }
         return messageCount;
     }

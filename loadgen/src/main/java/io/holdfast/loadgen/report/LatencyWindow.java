@@ -36,7 +36,7 @@ public record LatencyWindow(long startNs, long endNs) {
                 .count();
     }
 
-    private boolean containsEvent(Event event) {
+    boolean containsEvent(Event event) {
         return event.getTimeNs() >= startNs && event.getTimeNs() < endNs;
     }
 

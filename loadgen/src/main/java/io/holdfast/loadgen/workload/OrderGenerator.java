@@ -303,10 +303,11 @@ public final class OrderGenerator {
             int position = random.nextDouble() < NEWEST_ORDER_RATIO
                     ? openOrders.size() - 1
                     : random.nextInt(openOrders.size());
-            if (!trader.history().getEvent(openOrders.getInt(position), order).hasFlag(Event.CLOSED)) {
+            if (trader.history().getEvent(openOrders.getInt(position), order).hasFlag(Event.CLOSED)) {
+                openOrders.fastUnorderedRemove(position);
+            } else if (!mix.hasAcceptedTargets() || order.getOutcome() == Outcome.ACCEPTED) {
                 return position;
             }
-            openOrders.fastUnorderedRemove(position);
         }
         return NOT_FOUND;
     }

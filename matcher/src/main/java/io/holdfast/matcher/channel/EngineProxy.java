@@ -109,6 +109,11 @@ public final class EngineProxy implements StateMachine {
         return channel.activeVersion;
     }
 
+    /** Returns the total time for which the engine has had an entry to apply. */
+    public long getBusyNs() {
+        return channel.busyNs.get();
+    }
+
     public long getReadStallNs() {
         return channel.readStallNs;
     }

@@ -31,6 +31,9 @@ final class EntryQueue {
     private long finishedCount;
     private long nextPreviewCount;
     private int minPreviewBytes;
+    private long busyNs;
+    private long stepEndNs;
+    private boolean hasBacklog;
     private long maxStepNs = MAX_REPLAY_STEP_NS;
 
     EntryQueue(LogChannel channel, StateMachine stateMachine, Clock clock, int ringBytes) {
@@ -64,6 +67,7 @@ final class EntryQueue {
     /** Returns the count of calls to the state machine. */
     int applyEntries() {
         if (entries.isEmpty()) {
+            hasBacklog = false;
             return 0;
         }
         long startNs = clock.getNanoTime();
@@ -78,7 +82,17 @@ final class EntryQueue {
         } while (++stepCount < MAX_ENTRIES_PER_STEP
                 && !entries.isEmpty()
                 && clock.getNanoTime() - startNs <= maxStepNs);
+        publishBusyTime(startNs);
         return stepCount;
+    }
+
+    /** The loop's other work counts for as long as an entry waits for it. */
+    private void publishBusyTime(long stepStartNs) {
+        long nowNs = clock.getNanoTime();
+        busyNs += nowNs - (hasBacklog ? stepEndNs : stepStartNs);
+        stepEndNs = nowNs;
+        hasBacklog = !entries.isEmpty();
+        channel.busyNs.setRelease(busyNs);
     }
 
     /** Starts a snapshot as soon as the entries received so far are applied. */

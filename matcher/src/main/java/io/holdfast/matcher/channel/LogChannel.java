@@ -32,6 +32,9 @@ final class LogChannel {
 
     final AtomicLong finishedEntryBytes = new AtomicLong();
 
+    /** The total time for which the engine has had an entry to apply. */
+    final AtomicLong busyNs = new AtomicLong();
+
     // The engine loop writes these.
     volatile boolean isVersionServed;
     volatile int activeVersion;

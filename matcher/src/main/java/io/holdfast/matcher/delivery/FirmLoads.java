@@ -8,12 +8,13 @@ import org.agrona.collections.IntIntConsumer;
 
 /** Counts the requests of one interval, and finds each firm's <em>spread</em>: its requests over those at its busiest gateway. */
 final class FirmLoads {
-    /** Leaves out most sessions, for which the look-ups would take longer than their requests. */
-    private static final int MIN_REQUEST_COUNT = 4;
+    /** In a short interval it leaves out most sessions, for which the look-ups would take longer than their requests. */
+    static final int SHORT_INTERVAL_MIN_COUNT = 4;
 
     private static final int MIN_SPREAD_PERCENT = 125;
     private static final int GATEWAY_BITS = 10;
 
+    private final int minRequestCount;
     private final IntUnaryOperator firmIds;
     private final IntUnaryOperator gatewayIds;
     private final IntIntConsumer spreadListener;
@@ -24,7 +25,9 @@ final class FirmLoads {
     private int[] countsBySession = new int[0];
 
     /** The functions take a session ID. {@code spreadListener} gets one session of a firm, and its spread in percent. */
-    FirmLoads(IntUnaryOperator firmIds, IntUnaryOperator gatewayIds, IntIntConsumer spreadListener) {
+    FirmLoads(
+            int minRequestCount, IntUnaryOperator firmIds, IntUnaryOperator gatewayIds, IntIntConsumer spreadListener) {
+        this.minRequestCount = minRequestCount;
         this.firmIds = firmIds;
         this.gatewayIds = gatewayIds;
         this.spreadListener = spreadListener;
@@ -49,7 +52,7 @@ final class FirmLoads {
         int heaviestCount = 0;
         for (int sessionId = 0; sessionId < countsBySession.length; sessionId++) {
             int count = countsBySession[sessionId];
-            if (count >= MIN_REQUEST_COUNT) {
+            if (count >= minRequestCount) {
                 int firmId = firmIds.applyAsInt(sessionId);
                 int key = (firmId << GATEWAY_BITS) + gatewayIds.applyAsInt(sessionId);
                 int gatewayCount = countsByFirmAndGateway.addAndGet(key, count);

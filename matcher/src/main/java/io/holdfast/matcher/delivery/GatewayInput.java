@@ -8,6 +8,7 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.LostGatewayDecoder;
@@ -109,6 +110,9 @@ public final class GatewayInput implements LinkHandler {
         gatewayStatus.wrapAndApplyHeader(buffer, offset, header);
         gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
         liveness.recordStatus(gateway.clientId, gatewayStatus);
+        if (gatewayStatus.isOverloaded() == Flag.TRUE) {
+            output.onGatewayOverloaded();
+        }
         gateway.requestEcho(gatewayStatus.sentTimeNs());
     }
 

@@ -8,6 +8,7 @@ import io.holdfast.platform.Environment;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmSpreadEncoder;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HistoryReadEncoder;
 import io.holdfast.protocol.sbe.LateRefusalAppliedEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -32,6 +33,7 @@ public final class GatewayOutput implements Agent {
     private final CatchUpSender catchUpSender;
     private final FetchServer fetchServer;
     private final FairRateController fairRate;
+    private final OverloadMonitor overload;
     private final StateSender stateSender;
     private final FirmSpreadEncoder spread =
             new FirmSpreadEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
@@ -48,7 +50,16 @@ public final class GatewayOutput implements Agent {
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
         fetchServer = new FetchServer(environment, engine, replica);
         SessionQueries sessions = engine.getSessions();
-        FirmLoads loads = new FirmLoads(sessions::getFirmId, sessions::findConnectedClientId, this::broadcastSpread);
+        FirmLoads loads = new FirmLoads(
+                FirmLoads.SHORT_INTERVAL_MIN_COUNT,
+                sessions::getFirmId,
+                sessions::findConnectedClientId,
+                (sessionId, percent) -> broadcastSpread(sessionId, percent, Flag.FALSE));
+        overload = new OverloadMonitor(new FirmLoads(
+                /* minRequestCount= */ 1,
+                sessions::getFirmId,
+                sessions::findConnectedClientId,
+                (sessionId, percent) -> broadcastSpread(sessionId, percent, Flag.TRUE)));
         fairRate = new FairRateController(loads, environment.getClock().getNanoTime());
         stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
     }
@@ -59,6 +70,11 @@ public final class GatewayOutput implements Agent {
             stateSender.setMaxWindowBytes(maxWindowBytes);
             IntStream.range(0, gateways.length).forEach(this::onClientChanged);
         }
+    }
+
+    public void setApplyBacklogNs(long backlogNs, long nowNs) {
+        overload.pollBacklog(backlogNs, nowNs);
+        stateSender.setLoad(backlogNs, overload.isOverloaded(nowNs));
     }
 
     /** Divides the total window among {@code gatewayCount} gateways. */
@@ -106,6 +122,9 @@ public final class GatewayOutput implements Agent {
             long inboundSeqNum =
                     buffer.getLong(offset + Messages.HEADER_LENGTH + ReportDecoder.inboundSeqNumEncodingOffset());
             fairRate.countReport(sessionId, inboundSeqNum != 0);
+            if (inboundSeqNum != 0) {
+                overload.countRequest(sessionId);
+            }
         }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
     }
@@ -232,6 +251,10 @@ public final class GatewayOutput implements Agent {
         subscriptions.subscribe(gateway, sessionId, sessionEpoch, nextReportIndex);
     }
 
+    void onGatewayOverloaded() {
+        overload.onGatewayOverloaded(environment.getClock().getNanoTime());
+    }
+
     FetchServer getFetchServer() {
         return fetchServer;
     }
@@ -249,9 +272,9 @@ public final class GatewayOutput implements Agent {
         }
     }
 
-    private void broadcastSpread(int sessionId, int spreadPercent) {
+    private void broadcastSpread(int sessionId, int spreadPercent, Flag isOverloaded) {
         if (replica.isLeader()) {
-            spread.sessionId(sessionId).spreadPercent(spreadPercent);
+            spread.sessionId(sessionId).spreadPercent(spreadPercent).isOverloaded(isOverloaded);
             broadcastMessage(spread.buffer(), 0, spread.limit());
         }
     }

@@ -26,6 +26,8 @@ final class StateSender {
     private final Engine engine;
     private final Replica replica;
     private final FairRateController fairRate;
+    private int applyBacklogUs;
+    private boolean isOverloaded;
     private int windowBytes;
     private int maxWindowBytes = Integer.MAX_VALUE;
 
@@ -42,6 +44,11 @@ final class StateSender {
 
     void setMaxWindowBytes(int maxWindowBytes) {
         this.maxWindowBytes = maxWindowBytes;
+    }
+
+    void setLoad(long backlogNs, boolean isOverloaded) {
+        this.isOverloaded = isOverloaded;
+        applyBacklogUs = Math.clamp(backlogNs / 1000, 0, Integer.MAX_VALUE);
     }
 
     void setWindowBytes(int windowBytes) {
@@ -70,6 +77,8 @@ final class StateSender {
                 .sequenceLease(engine.getVenue().getSequenceLease())
                 .dayStartNs(engine.getVenue().getDayCloser().getDayStartNs())
                 .dayEndNs(engine.getVenue().getDayCloser().getNextCloseTimeNs())
+                .applyBacklogUs(applyBacklogUs)
+                .isOverloaded(Messages.toFlag(isOverloaded))
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());

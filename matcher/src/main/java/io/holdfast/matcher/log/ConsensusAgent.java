@@ -3,6 +3,7 @@ package io.holdfast.matcher.log;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.Role;
 import io.holdfast.matcher.channel.CommandChannel;
 import io.holdfast.matcher.channel.EngineProxy;
 import io.holdfast.matcher.channel.LogStatus;
@@ -25,6 +26,11 @@ import org.agrona.DirectBuffer;
 public final class ConsensusAgent implements Agent {
     private static final long STATUS_INTERVAL_NS = 5_000_000;
 
+    /** A saturated engine shows before its backlog counts as a delay of the leader. */
+    private static final long RECENT_UTILIZATION_PERIOD_NS = 40_000_000;
+
+    private static final long MEAN_UTILIZATION_PERIOD_NS = 500_000_000;
+
     private final Environment environment;
     private final ReplicatedLog log;
     private final EngineProxy engine;
@@ -33,6 +39,9 @@ public final class ConsensusAgent implements Agent {
     private final GatewayLiveness liveness;
     private final StallDetector stallDetector;
     private final MetricSamplers samplers;
+    private final ApplyBacklogTimer applyBacklog = new ApplyBacklogTimer();
+    private final UtilizationMeter recentUtilization;
+    private final UtilizationMeter meanUtilization;
     private final Shutdown shutdown;
     private final KnownGateways knownGateways;
     private GatewaySet witnesses = GatewaySet.EMPTY;
@@ -64,6 +73,8 @@ public final class ConsensusAgent implements Agent {
         engine.attachLog(log, proposer);
         gatewayReader = commands.createReader(new GatewayEvents());
         liveness = new GatewayLiveness(config.gateways().size(), nowNs);
+        recentUtilization = new UtilizationMeter(RECENT_UTILIZATION_PERIOD_NS, nowNs);
+        meanUtilization = new UtilizationMeter(MEAN_UTILIZATION_PERIOD_NS, nowNs);
         stallDetector = new StallDetector(log, nowNs);
         samplers = LogMetrics.createSamplers(metrics, config.matchers().size(), log, liveness);
         shutdown = new Shutdown(log, index, config.matchers().size());
@@ -93,6 +104,7 @@ public final class ConsensusAgent implements Agent {
         log.setClientDelayNs(liveness.findLongestRoundTripNs());
         log.setReadStallNs(engine.getReadStallNs());
         workCount += log.doWork(nowNs);
+        applyBacklog.recordProgress(log.getRole() == Role.LEADER, log.getCommitIndex(), log.getAppliedIndex(), nowNs);
         publishStatusIfDue(nowNs);
         engine.flush(nowNs);
         workCount += proposer.proposeEntries(engine.isVersionServed(), engine.getActiveVersion(), nowNs);
@@ -107,7 +119,15 @@ public final class ConsensusAgent implements Agent {
             nextStatusNs = nowNs + STATUS_INTERVAL_NS;
             publishedLeaderIndex = log.getLeaderIndex();
             stallDetector.pollLog(nowNs);
-            engine.publishStatus(LogStatus.sampleLog(log, stallDetector.getStallReason(), nowNs));
+            recentUtilization.addSample(engine.getBusyNs(), nowNs);
+            meanUtilization.addSample(engine.getBusyNs(), nowNs);
+            log.setUtilizationPercent(recentUtilization.getPercent());
+            engine.publishStatus(LogStatus.sampleLog(
+                    log,
+                    applyBacklog.getBacklogNs(nowNs),
+                    100 - meanUtilization.getPercent(),
+                    stallDetector.getStallReason(),
+                    nowNs));
         }
     }
 

@@ -81,6 +81,7 @@ public final class StatusReporter {
                 .clockSkewNs(logStatus.clockSkewNs())
                 .healthyMatchers((short) logStatus.healthySet())
                 .definitionRevision(engine.getVenue().getDefinitionRevision())
+                .headroomPercent((byte) logStatus.headroomPercent())
                 .putNote(note, 0, note.length);
         OperatorReplies.sendReply(link, buffer, status.limit());
     }

@@ -21,6 +21,7 @@ class FairRateControllerTest {
     /** Session n belongs to firm n % 1000, and is at gateway n / 2000. */
     private final FairRateController controller = new FairRateController(
             new FirmLoads(
+                    FirmLoads.SHORT_INTERVAL_MIN_COUNT,
                     sessionId -> sessionId % FIRM_COUNT,
                     sessionId -> sessionId / FIRM_COUNT / 2,
                     spreadsBySession::put),

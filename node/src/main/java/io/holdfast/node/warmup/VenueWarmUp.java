@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs simulated brokers through a gateway, with reconnections, leader changes and an outage, so that the JIT compiles
+ * Runs simulated brokers through a gateway, with reconnections, leader changes, an overload and an outage, so that the JIT compiles
  * a node's code before real brokers, a failover or an outage wait for it. See journal/decisions/warm-up.md.
  */
 final class VenueWarmUp {
@@ -40,6 +40,12 @@ final class VenueWarmUp {
     /** Until the gateway's next status, a matcher that has just started treats a leader change as the end of an outage. */
     private static final Duration STATUS_DELAY = Duration.ofMillis(60);
 
+    /** Longer than a queue may stand, so that the gateway sheds load. */
+    private static final Duration OVERLOAD_DURATION = Duration.ofMillis(1400);
+
+    private static final Duration OVERLOAD_DISK_LATENCY = Duration.ofMillis(100);
+    private static final int OVERLOAD_RATE = 10_000;
+
     private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(1);
 
     private final WarmUpCluster cluster;
@@ -52,6 +58,7 @@ final class VenueWarmUp {
             long failoverCount,
             long requestCount,
             long pendingNoticeCount,
+            long shedCount,
             long resentMessageCount,
             long feedMessageCount) {}
 
@@ -107,6 +114,7 @@ final class VenueWarmUp {
             cluster.changeLeader(/* isHandover= */ count % 2 == 0);
             cluster.runFor(LOAD_DURATION.dividedBy(leaderChangeCount));
         }
+        runOverload();
         cluster.pauseMatchers();
         cluster.runFor(LOAD_DURATION);
         brokers.setLoadSuspended(true);
@@ -119,8 +127,19 @@ final class VenueWarmUp {
                 metrics.failovers.getValue(),
                 metrics.requests.getValue(),
                 metrics.pendingNotices.getValue(),
+                metrics.shedRequests.getValue(),
                 metrics.resentMessages.getValue(),
                 subscribers == null ? 0 : subscribers.getMessageCount());
+    }
+
+    /** Slow disks and the small window limit the throughput to about a third of the rate. */
+    private void runOverload() {
+        brokers.setRate(OVERLOAD_RATE);
+        cluster.setDiskLatency(OVERLOAD_DISK_LATENCY);
+        cluster.runFor(OVERLOAD_DURATION);
+        cluster.setDiskLatency(Duration.ZERO);
+        cluster.runFor(OVERLOAD_DISK_LATENCY.multipliedBy(3));
+        brokers.setRate(RATE);
     }
 
     private void runUntilPhase(Phase phase) {

@@ -110,6 +110,10 @@ final class WarmUpCluster {
         oldLeader.resume();
     }
 
+    void setDiskLatency(Duration latency) {
+        matcherNodes.forEach(node -> node.getDisk().setExtraLatencyNs(latency.toNanos()));
+    }
+
     void pauseMatchers() {
         matcherNodes.forEach(SimulatedNode::pause);
     }

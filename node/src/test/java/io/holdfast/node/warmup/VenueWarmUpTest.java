@@ -15,6 +15,7 @@ final class VenueWarmUpTest {
 
         assertThat(result.requestCount()).isGreaterThan(30_000);
         assertThat(result.pendingNoticeCount()).isGreaterThan(500);
+        assertThat(result.shedCount()).isGreaterThan(1_000);
         assertThat(result.resentMessageCount()).isGreaterThan(3_000);
     }
 

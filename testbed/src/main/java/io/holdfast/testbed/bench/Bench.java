@@ -9,7 +9,9 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
+import io.holdfast.node.CpuAffinity;
 import io.holdfast.node.ThreadPlacement;
+import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.ActiveLoad;
 import io.holdfast.testbed.TemporaryCluster;
 import io.holdfast.testbed.chaos.FaultFiles;
@@ -69,6 +71,24 @@ final class Bench implements AutoCloseable {
         cluster = createCluster(0);
         cluster.startMatchers();
         return cluster;
+    }
+
+    /** Replaces the cluster by a new one whose matchers share {@code coreCount} cores, and whose gateways have the others. */
+    void startConfinedCluster(int coreCount) {
+        List<Integer> cores = CpuAffinity.getCores(0);
+        if (coreCount >= cores.size()) {
+            throw new CommandException("--matcher-cores is " + coreCount + "; expected less than " + cores.size());
+        }
+        removeCluster();
+        TemporaryCluster newCluster = createCluster(0);
+        cluster = newCluster;
+        CpuAffinity.runOnCores(cores.subList(0, coreCount), newCluster::startMatchers);
+        CpuAffinity.runOnCores(cores.subList(coreCount, cores.size()), () -> startCluster(newCluster));
+        // A confined node skips its warm-up, and its compilations would take most of the cores for a minute.
+        for (NodeId matcher : newCluster.listMatchers()) {
+            ThreadPlacement.placeCompilerThreads(
+                    newCluster.getProcess(matcher), cores.subList(coreCount, cores.size()));
+        }
     }
 
     /** Returns the fault files of the current cluster. */

@@ -128,13 +128,32 @@ final class BenchOptions {
             names = "--outage-time",
             paramLabel = "TIME",
             converter = SecondsConverter.class,
-            description = "How long the outage scenario pauses all matchers. The next two options set its load.")
+            description =
+                    "How long the outage scenario pauses all matchers. The next two options set its load, and that of the overload scenario.")
     Duration outageTime = Duration.ofSeconds(4);
 
     @Mixin
     MixOptions outageMix = new MixOptions(OutageScenario.DEFAULT_MIX);
 
+    @Option(
+            names = "--matcher-cores",
+            paramLabel = "N",
+            description = "Cores that all matchers share in the overload scenario. The gateways get the others.")
+    int matcherCoreCount = 2;
+
+    @Option(
+            names = "--capacity",
+            paramLabel = "N",
+            description = "Requests per second that the overload scenario takes as the capacity; 0 searches it.")
+    long capacity;
+
+    @Option(
+            names = "--cancel-unacknowledged",
+            description = "In the overload scenario, also cancel and replace orders that may yet be refused.")
+    boolean cancelsUnacknowledged;
+
     void checkRanges() {
+        checkPositive("--matcher-cores", matcherCoreCount);
         checkPositive("--rate", testbed.getRate());
         checkPositive("--duration in milliseconds", duration.toMillis());
         checkPositive("--faults", faultCount);

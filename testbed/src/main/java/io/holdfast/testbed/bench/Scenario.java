@@ -28,6 +28,7 @@ enum Scenario {
     FOLLOWER(MatcherScenarios::runFollower),
     QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
     OUTAGE(OutageScenario::runOutage),
+    OVERLOAD(OverloadScenario::runOverload),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(MaxRateScenario::runSearch),
     MATCHER_RATE(MatcherRateScenario::runSearch),
@@ -104,7 +105,8 @@ enum Scenario {
                 && this != MATCHER_DAY
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA
-                && this != SITE_LOSS;
+                && this != SITE_LOSS
+                && this != OVERLOAD;
     }
 
     boolean needsFaultFiles() {

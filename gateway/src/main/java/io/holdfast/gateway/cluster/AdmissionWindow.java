@@ -1,0 +1,70 @@
+package io.holdfast.gateway.cluster;
+
+/**
+ * Limits the gateway's uncommitted requests, so that an overload queues here, where it is ordered by firm and can be rejected, and
+ * not in the leader. It shrinks with the leader's apply backlog, which all gateways see alike, and grows faster the less each waiting
+ * firm gets. So those firms get the same rate at every gateway. See journal/decisions/load-shedding.md.
+ */
+final class AdmissionWindow {
+    /** This much work keeps a leader's engine busy between two commits. */
+    static final long TARGET_BACKLOG_NS = 25_000_000L;
+
+    private static final long MAX_BACKLOG_NS = 2 * TARGET_BACKLOG_NS;
+    static final int MIN_REQUEST_COUNT = 32;
+    private static final int MAX_REQUEST_COUNT = 1 << 20;
+    private static final long MIN_ROUND_NS = 10_000_000L;
+
+    /** A change shows in the backlog only a round later, so a higher gain would oscillate. */
+    private static final double GAIN = 0.5;
+
+    /** Limits the growth, and so the backlog to twice its target. */
+    private static final double MIN_FIRM_REQUEST_COUNT = 4;
+
+    private double limit = MAX_REQUEST_COUNT;
+    private long baseRoundNs;
+
+    // A round lasts until the requests that were in flight at its start are committed.
+    private long roundStartNs;
+    private long roundEndNumber;
+    private long maxBacklogNs;
+    private int maxInFlightCount;
+    private double firmRequestCount;
+
+    boolean hasCapacity(int inFlightCount) {
+        return inFlightCount < limit;
+    }
+
+    /** Returns the part of the last round that the leader's apply backlog does not explain. */
+    long getBaseRoundNs() {
+        return baseRoundNs;
+    }
+
+    /** Adds the requests that each firm with a backlog has been allowed to transmit. */
+    void addFirmRequests(double requestCount) {
+        firmRequestCount += requestCount;
+    }
+
+    /** {@code backlogNs} is the leader's last apply backlog. The numbers are the gateway's request numbers. */
+    void updateLimit(long backlogNs, int inFlightCount, long committedNumber, long lastNumber, long nowNs) {
+        maxInFlightCount = Math.max(maxInFlightCount, inFlightCount);
+        maxBacklogNs = Math.max(maxBacklogNs, backlogNs);
+        if (backlogNs > MAX_BACKLOG_NS) {
+            // A round takes as long as the backlog, which must not grow meanwhile. A light gateway keeps room for its
+            // bursts.
+            limit = Math.min(limit, maxInFlightCount + MIN_REQUEST_COUNT);
+        }
+        long roundNs = Math.abs(nowNs - roundStartNs);
+        if (committedNumber < roundEndNumber || roundNs < MIN_ROUND_NS) {
+            return;
+        }
+        double growth = 1 / Math.sqrt(Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount));
+        double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
+        limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
+        baseRoundNs = roundNs - maxBacklogNs;
+        maxBacklogNs = 0;
+        roundStartNs = nowNs;
+        roundEndNumber = lastNumber;
+        maxInFlightCount = 0;
+        firmRequestCount = 0;
+    }
+}
