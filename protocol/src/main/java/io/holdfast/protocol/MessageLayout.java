@@ -101,17 +101,18 @@ public final class MessageLayout {
     }
 
     /**
-     * Writes where the fixed fields and each data field end, relative to the start of {@code message}, which must be well
+     * Writes where the header, the fixed fields and each data field end, relative to the start of {@code message}, which must be well
      * formed and of the latest version. Returns the number of entries.
      */
     int findPartEnds(DirectBuffer message, int[] partEnds) {
-        partEnds[0] = HEADER_LENGTH + message.getChar(MessageHeaderDecoder.blockLengthEncodingOffset(), LITTLE_ENDIAN);
+        partEnds[0] = HEADER_LENGTH;
+        partEnds[1] = HEADER_LENGTH + message.getChar(MessageHeaderDecoder.blockLengthEncodingOffset(), LITTLE_ENDIAN);
         for (int index = 0; index < dataFields.length; index++) {
             int prefixSize = dataFields[index].prefixSize();
-            int dataLength = readLength(message.byteArray(), message.addressOffset() + partEnds[index], prefixSize);
-            partEnds[index + 1] = partEnds[index] + prefixSize + dataLength;
+            int dataLength = readLength(message.byteArray(), message.addressOffset() + partEnds[index + 1], prefixSize);
+            partEnds[index + 2] = partEnds[index + 1] + prefixSize + dataLength;
         }
-        return 1 + dataFields.length;
+        return 2 + dataFields.length;
     }
 
     private static int readLength(byte @Nullable [] array, long address, int prefixSize) {

@@ -1,6 +1,8 @@
 package io.holdfast.protocol;
 
+import static io.holdfast.protocol.ResponseBlocks.FLAGGED_WORD_COUNT;
 import static io.holdfast.protocol.ResponseBlocks.KIND_COUNT;
+import static io.holdfast.protocol.ResponseBlocks.NEW_LENGTH_FLAG;
 import static io.holdfast.protocol.ResponseBlocks.SHORT_LENGTH_BITS;
 
 import java.nio.ByteOrder;
@@ -63,13 +65,16 @@ public final class ResponseBlockReader {
     }
 
     private void decodePart(int partIndex, MessageParts previous, boolean isChanged) {
-        int partLength = isChanged ? readLength() : previous.getPartLength(partIndex);
+        int flags = isChanged ? readByte() : 0;
+        int partLength = (flags & NEW_LENGTH_FLAG) != 0 ? readLength() : previous.getPartLength(partIndex);
         int partStart = current.getPartStart(partIndex);
         current.partEnds[partIndex] = partStart + partLength;
         isMalformed |= partStart + partLength > Messages.MAX_REQUEST_LENGTH;
         for (int wordOffset = 0; wordOffset < partLength && !isMalformed; wordOffset += Long.BYTES) {
             long word = previous.getWord(partIndex, wordOffset);
-            for (int changedBytes = isChanged ? readByte() : 0; changedBytes != 0; changedBytes &= changedBytes - 1) {
+            int wordIndex = wordOffset / Long.BYTES;
+            boolean hasMask = wordIndex < FLAGGED_WORD_COUNT ? (flags >> wordIndex & 1) != 0 : isChanged;
+            for (int changedBytes = hasMask ? readByte() : 0; changedBytes != 0; changedBytes &= changedBytes - 1) {
                 int shift = Integer.numberOfTrailingZeros(changedBytes) * Byte.SIZE;
                 word = (word & ~(0xFFL << shift)) | (long) readByte() << shift;
             }

@@ -1,6 +1,8 @@
 package io.holdfast.protocol;
 
+import static io.holdfast.protocol.ResponseBlocks.FLAGGED_WORD_COUNT;
 import static io.holdfast.protocol.ResponseBlocks.MESSAGES_OFFSET;
+import static io.holdfast.protocol.ResponseBlocks.NEW_LENGTH_FLAG;
 import static io.holdfast.protocol.ResponseBlocks.SHORT_LENGTH_BITS;
 
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
@@ -88,29 +90,43 @@ public final class ResponseBlockWriter {
     /** Returns the offset after the part, or {@code startOffset} if it equals that of {@code previous}. */
     private int encodePart(int partIndex, MessageParts previous, int startOffset) {
         int partLength = current.getPartLength(partIndex);
-        boolean isChanged = partLength != previous.getPartLength(partIndex);
-        int offset = startOffset;
-        if (partLength >> SHORT_LENGTH_BITS == 0) {
-            block.putByte(offset++, (byte) partLength);
-        } else {
-            block.putByte(offset++, (byte) (partLength | 1 << SHORT_LENGTH_BITS));
-            block.putByte(offset++, (byte) (partLength >> SHORT_LENGTH_BITS));
-        }
-        for (int wordOffset = 0; wordOffset < partLength; wordOffset += Long.BYTES) {
+        int flags = partLength == previous.getPartLength(partIndex) ? 0 : NEW_LENGTH_FLAG;
+        int offset = flags == 0 ? startOffset + 1 : encodeLength(partLength, startOffset + 1);
+        boolean isChanged = flags != 0;
+        for (int wordIndex = 0; wordIndex * Long.BYTES < partLength; wordIndex++) {
+            int wordOffset = wordIndex * Long.BYTES;
             long word = current.getWord(partIndex, wordOffset);
             long difference =
                     MessageParts.truncateWord(word ^ previous.getWord(partIndex, wordOffset), partLength - wordOffset);
-            int maskOffset = offset++;
-            int changedBytes = 0;
-            while (difference != 0) {
-                int byteIndex = Long.numberOfTrailingZeros(difference) / Byte.SIZE;
-                changedBytes |= 1 << byteIndex;
-                block.putByte(offset++, (byte) (word >>> (byteIndex * Byte.SIZE)));
-                difference &= ~(0xFFL << (byteIndex * Byte.SIZE));
+            isChanged |= difference != 0;
+            if (wordIndex >= FLAGGED_WORD_COUNT) {
+                offset = encodeWord(word, difference, offset);
+            } else if (difference != 0) {
+                flags |= 1 << wordIndex;
+                offset = encodeWord(word, difference, offset);
             }
-            block.putByte(maskOffset, (byte) changedBytes);
-            isChanged |= changedBytes != 0;
         }
+        block.putByte(startOffset, (byte) flags);
         return isChanged ? offset : startOffset;
+    }
+
+    private int encodeLength(int partLength, int offset) {
+        boolean isShort = partLength >> SHORT_LENGTH_BITS == 0;
+        block.putByte(offset, (byte) (isShort ? partLength : partLength | 1 << SHORT_LENGTH_BITS));
+        block.putByte(offset + 1, (byte) (partLength >> SHORT_LENGTH_BITS));
+        return offset + (isShort ? 1 : 2);
+    }
+
+    private int encodeWord(long word, long difference, int maskOffset) {
+        int offset = maskOffset + 1;
+        int changedBytes = 0;
+        for (long remaining = difference; remaining != 0; ) {
+            int byteIndex = Long.numberOfTrailingZeros(remaining) / Byte.SIZE;
+            changedBytes |= 1 << byteIndex;
+            block.putByte(offset++, (byte) (word >>> (byteIndex * Byte.SIZE)));
+            remaining &= ~(0xFFL << (byteIndex * Byte.SIZE));
+        }
+        block.putByte(maskOffset, (byte) changedBytes);
+        return offset;
     }
 }

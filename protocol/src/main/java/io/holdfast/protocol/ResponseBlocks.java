@@ -8,15 +8,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The format of a ResponseBlock. Each message is stored as its difference from the block's previous message of the same kind,
- * so it is rebuilt byte for byte, and without the schema. A message has <em>parts</em>: its header with the fixed fields, and each
+ * so it is rebuilt byte for byte, and without the schema. A message has <em>parts</em>: its header, its fixed fields, and each
  * data field with its length.
  *
  * <table>
  *   <caption>One message</caption>
  *   <tr><td>uint8<td>Twice the number of parts, plus 1 for a PendingNotice
  *   <tr><td>uint8<td>One bit for each part that differs. Each such part follows:
- *   <tr><td>1 or 2 bytes<td>Its length. Bit 7 of the first byte says that a second one has the higher bits.
- *   <tr><td>for every 8 bytes<td>One bit for each byte that differs, and then those bytes. The previous part is padded with zeros.
+ *   <tr><td>uint8<td>One bit for each of its first 7 words of 8 bytes that differs. Bit 7 says that its length differs.
+ *   <tr><td>0 to 2 bytes<td>That length. Bit 7 of the first byte says that a second one has the higher bits.
+ *   <tr><td>for each such or later word<td>One bit for each byte that differs, and then those bytes. The previous part is padded with zeros.
  * </table>
  */
 public final class ResponseBlocks {
@@ -30,6 +31,8 @@ public final class ResponseBlocks {
     static final int KIND_COUNT = 2;
     static final int MAX_PART_COUNT = Byte.SIZE;
     static final int SHORT_LENGTH_BITS = 7;
+    static final int FLAGGED_WORD_COUNT = 7;
+    static final int NEW_LENGTH_FLAG = 1 << FLAGGED_WORD_COUNT;
 
     private ResponseBlocks() {}
 
