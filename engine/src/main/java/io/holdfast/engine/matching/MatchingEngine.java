@@ -280,7 +280,9 @@ public final class MatchingEngine {
     private boolean startHeldRequest(Request held, long maxOrderId, long timestampNs) {
         requireFinishedRequest();
         held.maxOrderId = maxOrderId;
-        held.instrument = state.instruments.findInstrument(held.symbol);
+        // Such a request only uses up its ClOrdID.
+        held.instrument =
+                held.refusal == Reason.BUSINESS_REJECTED ? null : state.instruments.findInstrument(held.symbol);
         state.clOrdIds.hashRequest(held);
         return startRequest(held, timestampNs);
     }

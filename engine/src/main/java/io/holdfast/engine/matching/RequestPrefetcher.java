@@ -127,6 +127,9 @@ final class RequestPrefetcher {
             orders.prefetchRecord(order, queue);
             targetOrders.addChain(order, 0);
         }
+        for (int index = 0, count = group.hasHeldRequest() ? group.targetCount : 0; index < count; index++) {
+            state.positions.prefetchPosition(group.targetClOrdIds[index], queue);
+        }
     }
 
     private void startBookChains(BookVisits visits, PrefetchQueue queue) {

@@ -18,6 +18,9 @@ final class OverdueCancelTracker {
     /** Lets a silent gateway dial again, or the holders of its copies forward the next ones. */
     private static final long SILENCE_TIMEOUT_NS = 300_000_000L;
 
+    /** Leader changes restart the wait for a silent gateway only for this long after anything was last known to be committing. */
+    private static final long MAX_EXTENSION_NS = PROGRESS_TIMEOUT_NS;
+
     /** Bounds the wait for proposed copies, which may be those of a cut-off gateway's later cancels. */
     private static final long COPY_COMMIT_TIMEOUT_NS = 1_000_000_000L;
 
@@ -45,6 +48,7 @@ final class OverdueCancelTracker {
     /** The holders of a silent gateway's copies wait again after each leader change before they forward any. */
     private long lastLeaderlessNs = Long.MIN_VALUE;
 
+    private long lastProgressNs;
     private long firstEntryIndex;
     private long gatewayAwaitedNs;
     private long overdueCopyNs = Long.MIN_VALUE;
@@ -61,6 +65,7 @@ final class OverdueCancelTracker {
         this.firstEntryIndex = firstEntryIndex;
         isWaiting = true;
         startNs = nowNs;
+        lastProgressNs = nowNs;
         gatewayAwaitedNs = nowNs;
     }
 
@@ -74,13 +79,15 @@ final class OverdueCancelTracker {
     void onCopyApplied(long ageNs) {
         if (ageNs >= pollNs - gatewayAwaitedNs) {
             overdueCopyNs = pollNs;
+            lastProgressNs = pollNs;
         }
     }
 
     /** Once this has returned false under a leader, it does so until the next {@link #startWaiting}. */
     boolean pollOverdueCancels(boolean hasLeader, boolean isCommittingCopies, long nowNs) {
         pollNs = nowNs;
-        lastLeaderlessNs = hasLeader ? lastLeaderlessNs : nowNs;
+        boolean extendsWait = !hasLeader && nowNs - lastProgressNs < MAX_EXTENSION_NS;
+        lastLeaderlessNs = extendsWait ? nowNs : lastLeaderlessNs;
         if (!isWaiting) {
             return false;
         }
@@ -91,7 +98,7 @@ final class OverdueCancelTracker {
             gatewayAwaitedNs = nowNs;
         }
         boolean awaitsNextCopy = overdueCopyNs > nowNs - SILENCE_TIMEOUT_NS;
-        if (awaitsNextCopy && !hasLeader) {
+        if (awaitsNextCopy && extendsWait) {
             overdueCopyNs = nowNs;
         }
         boolean hasOverdueCancels = awaitedCount > 0
@@ -113,6 +120,7 @@ final class OverdueCancelTracker {
         boolean mayBeSending = (mayHaveCancels && liveness.hasLink(clientId)) || (!isStatusCurrent && isHeard);
         if (mayBeSending && pollProgress(clientId, nowNs)) {
             backlogTimesNs.put(clientId, nowNs);
+            lastProgressNs = nowNs;
         }
         return nowNs - Math.max(Math.max(startNs, lastLeaderlessNs), backlogTimesNs.get(clientId)) < SILENCE_TIMEOUT_NS;
     }
@@ -122,8 +130,10 @@ final class OverdueCancelTracker {
         if (requestNumbers.put(clientId, requestNumber) != requestNumber) {
             requestTimesNs.put(clientId, nowNs);
         }
-        long lossTimeoutNs = getLossTimeoutNs.applyAsLong(clientId);
-        return nowNs - Math.max(startNs, progressTimesNs.get(clientId)) < PROGRESS_TIMEOUT_NS + lossTimeoutNs
-                && nowNs - Math.max(startNs, requestTimesNs.get(clientId)) < REQUEST_TIMEOUT_NS + lossTimeoutNs;
+        long overdueNs = Math.max(
+                nowNs - Math.max(startNs, progressTimesNs.get(clientId)) - PROGRESS_TIMEOUT_NS,
+                nowNs - Math.max(startNs, requestTimesNs.get(clientId)) - REQUEST_TIMEOUT_NS);
+        // The loss timeout takes a scan of all sessions.
+        return overdueNs < 0 || overdueNs < getLossTimeoutNs.applyAsLong(clientId);
     }
 }

@@ -40,6 +40,22 @@ class OverdueCancelTrackerTest {
     }
 
     @Test
+    void stopsWaitingForASilentGatewayAlthoughLeadersKeepChanging() {
+        tracker.startWaiting(FIRST_ENTRY_INDEX, nowNs);
+        long lastWaitNs = 0;
+
+        for (int step = 0; step < 1000; step++) {
+            nowNs += STEP_NS;
+            liveness.advanceClock(nowNs);
+            if (tracker.pollOverdueCancels(/* hasLeader= */ step % 20 != 0, /* isCommittingCopies= */ false, nowNs)) {
+                lastWaitNs = nowNs;
+            }
+        }
+
+        assertThat(lastWaitNs).isBetween(300 * STEP_NS, 330 * STEP_NS);
+    }
+
+    @Test
     void ignoresAStatusThatWaitedInTheSocketDuringAPause() {
         nowNs += 300 * STEP_NS;
         liveness.advanceClock(nowNs);

@@ -151,6 +151,11 @@ public final class RequestPositions {
         sessions.prefetchRows(sessionIds, sessionCount, queue);
     }
 
+    /** A held request reads the position of the ClOrdID that it names. */
+    public void prefetchPosition(int clOrdId, PrefetchQueue queue) {
+        positions.prefetchRow(clOrdId / HANDLES_PER_TEXT, queue);
+    }
+
     private static long computePosition(Request request) {
         return (long) request.sessionEpoch << EPOCH_SHIFT
                 | Math.min(request.sentSeqNum, MAX_SEQ_NUM) << SEQ_NUM_SHIFT

@@ -5,6 +5,7 @@ import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.TextMap;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.Queue;
@@ -56,8 +57,12 @@ public final class RequestDecoder {
     public void addOrder(RequestGroup group, int offset, int orderOffset) {
         request.decodeRequest(group.bytes, orderOffset);
         group.hasHeldRequest |= offset != orderOffset;
-        int slot = symbols.findSlot(request.symbol);
         request.computeHashes(hashSeed);
+        if (request.refusal == Reason.BUSINESS_REJECTED) {
+            group.addRequest(offset, request.sessionId, 0, request.clOrdIdHash, request.origClOrdIdHash);
+            return;
+        }
+        int slot = symbols.findSlot(request.symbol);
         group.addRequest(offset, request.sessionId, symbols.getId(slot), request.clOrdIdHash, request.origClOrdIdHash);
         if (symbols.getId(slot) != 0
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
