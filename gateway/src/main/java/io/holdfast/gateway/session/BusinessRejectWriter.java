@@ -18,7 +18,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes the gateway's BusinessRejects at the start of one buffer. Each method returns the length. */
-final class BusinessRejectWriter {
+public final class BusinessRejectWriter {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
     private final UnsafeBuffer refId = new UnsafeBuffer();
     private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
@@ -28,7 +28,7 @@ final class BusinessRejectWriter {
     private final BusinessRejectEncoder reject = new BusinessRejectEncoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
 
-    DirectBuffer getBuffer() {
+    public DirectBuffer getBuffer() {
         return buffer;
     }
 
@@ -53,8 +53,8 @@ final class BusinessRejectWriter {
         return finishReject(message);
     }
 
-    /** Refuses a request that has waited for a majority in vain. */
-    int encodeUnavailableReject(OrderRequestDecoder request, BusinessRejectReason reason, long epochNs) {
+    /** Refuses a request that has waited in vain, for a majority or under overload. */
+    public int encodeUnavailableReject(OrderRequestDecoder request, BusinessRejectReason reason, long epochNs) {
         request.sbeRewind().wrapClOrdId(refId);
         String refMsgType = MarketStatus.isMarketRequest(request.requestType())
                 ? refId.getStringWithoutLengthAscii(0, refId.capacity())

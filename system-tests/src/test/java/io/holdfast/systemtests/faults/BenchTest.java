@@ -117,6 +117,14 @@ class BenchTest {
     }
 
     @Test
+    void comparesTheCostOfARefusalWithThatOfARequest(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench refusal-cost --duration 10", directory);
+
+        assertThat(run.assertExitCode(0))
+                .contains("refusal-cost.request.cpu_ns ", "refusal-cost.mix_in_runs_of_10.store_percent ");
+    }
+
+    @Test
     void placesMoreOrdersThanOneWindowWithoutGateways(@TempDir Path directory) {
         CommandRun run =
                 SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1 --resting 100000", directory);

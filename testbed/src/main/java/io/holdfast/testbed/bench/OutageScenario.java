@@ -18,8 +18,8 @@ final class OutageScenario {
     static final RequestMix DEFAULT_MIX = new RequestMix(0.25, 0.125);
 
     private static final String PAUSE = "pause_all";
-    private static final Duration MIN_RECOVERY_TARGET = Duration.ofSeconds(2);
-    private static final int RECOVERY_TARGET_DIVISOR = 3;
+    private static final Duration MIN_RECOVERY_TARGET = Duration.ofMillis(500);
+    private static final int RECOVERY_TARGET_DIVISOR = 10;
     private static final long MAX_RECOVERED_P99_US = 250_000;
 
     private OutageScenario() {}

@@ -30,15 +30,16 @@ final class ResourceUsage {
 
     /** Measures how much a counter of each node rises during an action. */
     final class Meter {
+        private final List<NodeId> nodes;
         private final ToDoubleFunction<NodeId> counter;
         private final Map<NodeId, Double> deltas = new HashMap<>();
 
-        private Meter(ToDoubleFunction<NodeId> counter) {
+        private Meter(List<NodeId> nodes, ToDoubleFunction<NodeId> counter) {
+            this.nodes = nodes;
             this.counter = counter;
         }
 
         void measureDuring(Runnable action) {
-            List<NodeId> nodes = cluster.getNodes().getConfig().listNodes();
             // The first reading can be slow, which would lengthen the interval of the nodes before it.
             nodes.forEach(node -> deltas.put(node, counter.applyAsDouble(node)));
             nodes.forEach(node -> deltas.put(node, counter.applyAsDouble(node)));
@@ -61,16 +62,24 @@ final class ResourceUsage {
 
     /** Counts nanoseconds of CPU time, over all threads. */
     Meter createCpuMeter() {
-        return new Meter(node -> cluster.getProcess(node)
-                .info()
-                .totalCpuDuration()
-                .map(Duration::toNanos)
-                .orElseThrow(() -> new CommandException("the system does not report the CPU time of " + node)));
+        return createCpuMeter(cluster.getNodes().getConfig().listNodes());
+    }
+
+    Meter createCpuMeter(List<NodeId> nodes) {
+        return new Meter(
+                nodes,
+                node -> cluster.getProcess(node)
+                        .info()
+                        .totalCpuDuration()
+                        .map(Duration::toNanos)
+                        .orElseThrow(() -> new CommandException("the system does not report the CPU time of " + node)));
     }
 
     /** Counts the heap bytes that each event loop allocates. */
     Meter createAllocationMeter() {
-        return new Meter(node -> readMetric(node, "holdfast_event_loop_allocated_bytes_total"));
+        return new Meter(
+                cluster.getNodes().getConfig().listNodes(),
+                node -> readMetric(node, "holdfast_event_loop_allocated_bytes_total"));
     }
 
     /** Adds the highest peak resident size of each kind of node. The matchers' target grows with the day's size. */

@@ -29,6 +29,7 @@ enum Scenario {
     QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
     OUTAGE(OutageScenario::runOutage),
     OVERLOAD(OverloadScenario::runOverload),
+    REFUSAL_COST(RefusalCostScenario::runComparison),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(MaxRateScenario::runSearch),
     MATCHER_RATE(MatcherRateScenario::runSearch),
@@ -103,6 +104,7 @@ enum Scenario {
     boolean usesCommonCluster() {
         return this != MATCHER_RATE
                 && this != MATCHER_DAY
+                && this != REFUSAL_COST
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA
                 && this != SITE_LOSS

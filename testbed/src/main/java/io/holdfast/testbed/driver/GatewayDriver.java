@@ -76,7 +76,7 @@ final class GatewayDriver implements Agent, ClusterListener {
         workCount += client.doWork(nowNs);
         subscribeSessions();
         transport.flushLinks();
-        load.updatePhase(nowNs);
+        load.updatePhase(client, nowNs);
         return workCount;
     }
 
@@ -91,11 +91,11 @@ final class GatewayDriver implements Agent, ClusterListener {
             LogonEncoder logon = new LogonEncoder()
                     .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                     .sessionId(sessionIds[logonCount++])
-                    .logonId(1)
+                    .logonId(RefusalSubmitter.LOGON_ID)
                     .inboundSeqNum(1);
             client.submit(message, 0, logon.limit());
         }
-        load.submitDueRequests(client);
+        load.submitDueRequests(client, lastReportIndexes);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of one gateway's sessions, and their latency. Session n belongs to gateway n modulo the gateway count. */
 final class GatewayLoad {
@@ -41,13 +42,18 @@ final class GatewayLoad {
     private final double flowShare;
     private final OrderRequestGenerator generator;
     private final AnswerChecker checker;
+    private final RefusalSubmitter submitter;
     private long targetOrderCount;
+    private long submittedBytes;
 
     // The current phase.
     private CompletableFuture<PhaseResult> result = new CompletableFuture<>();
     private ArrivalProcess arrivals;
     private long unsentRestingOrderCount;
     private double probeShare;
+    private long unsentBurstCount;
+    private @Nullable Refusals burstRefusals;
+
     private long startNs;
     private long endNs;
     private boolean isOverloaded;
@@ -76,6 +82,7 @@ final class GatewayLoad {
                 usesUuids,
                 random);
         checker = new AnswerChecker(sessionCount);
+        submitter = new RefusalSubmitter(generator, environment.getClock(), sessionCount);
         arrivals = new ArrivalProcess(0, 1, random);
     }
 
@@ -85,6 +92,17 @@ final class GatewayLoad {
 
     AnswerChecker getChecker() {
         return checker;
+    }
+
+    long getSubmittedBytes() {
+        return submittedBytes;
+    }
+
+    /** Starts this gateway's share of {@link MatcherLoad#runBurst}. */
+    CompletableFuture<PhaseResult> startBurst(long totalCount, @Nullable Refusals refusals) {
+        unsentBurstCount = Math.round(totalCount * flowShare);
+        burstRefusals = refusals;
+        return startPhase(0, Duration.ZERO, /* probeShare= */ 0);
     }
 
     /** Starts the first phase: this gateway's share of {@code totalCount} passive orders, as fast as the window allows. */
@@ -107,14 +125,24 @@ final class GatewayLoad {
         return result;
     }
 
-    void submitDueRequests(ClusterClient client) {
+    void submitDueRequests(ClusterClient client, long[] reportCountsBySession) {
         for (; unsentRestingOrderCount > 0 && client.hasWindow(); unsentRestingOrderCount--) {
             submitRequest(client, startNs);
         }
+        while (unsentBurstCount > 0 && client.hasWindow()) {
+            if (burstRefusals == null) {
+                submitMixedRequest(client, startNs);
+                unsentBurstCount--;
+            } else {
+                int sessionId = sessionIds[sessionSampler.drawIndex(random)];
+                submittedBytes +=
+                        submitter.submitRun(client, sessionId, reportCountsBySession[sessionId], burstRefusals);
+                unsentBurstCount -= burstRefusals.runLength();
+            }
+        }
         long nowNs = environment.getClock().getNanoTime();
         while (hasArrivals() && arrivals.getNextArrivalNs() <= nowNs && client.hasWindow()) {
-            generator.setBookDeficit(1 - (double) checker.getOpenOrderCount() / targetOrderCount);
-            submitRequest(client, arrivals.takeArrival());
+            submitMixedRequest(client, arrivals.takeArrival());
         }
     }
 
@@ -127,17 +155,26 @@ final class GatewayLoad {
     }
 
     /** Completes the phase's result once its last request has an answer. */
-    void updatePhase(long nowNs) {
+    void updatePhase(ClusterClient client, long nowNs) {
         if (hasArrivals()) {
             isOverloaded = nowNs - arrivals.getNextArrivalNs() > MAX_SUBMIT_DELAY_NS;
             environment.requestWakeUp(Math.max(arrivals.getNextArrivalNs(), nowNs + MIN_SLEEP_NS));
-        } else if (unsentRestingOrderCount == 0 && checker.getUnansweredCount() == 0 && !result.isDone()) {
+        } else if (unsentRestingOrderCount == 0
+                && unsentBurstCount <= 0
+                && client.isCommitted(submitter.getLastRequestNumber())
+                && checker.getUnansweredCount() == 0
+                && !result.isDone()) {
             result.complete(new PhaseResult(latenciesUs.copy(), Math.max(1, nowNs - startNs), isOverloaded));
         }
     }
 
     private boolean hasArrivals() {
         return !isOverloaded && arrivals.getNextArrivalNs() < endNs;
+    }
+
+    private void submitMixedRequest(ClusterClient client, long intendedNs) {
+        generator.setBookDeficit(1 - (double) checker.getOpenOrderCount() / targetOrderCount);
+        submitRequest(client, intendedNs);
     }
 
     private void submitRequest(ClusterClient client, long intendedNs) {
@@ -147,5 +184,6 @@ final class GatewayLoad {
                 : generator.encodeRequest(sessionIds[sessionSampler.drawIndex(random)], message, 0);
         checker.onRequest(request.wrapAndApplyHeader(message, 0, header), isProbe, intendedNs);
         client.submit(message, 0, length);
+        submittedBytes += Messages.LENGTH_PREFIX_SIZE + length;
     }
 }

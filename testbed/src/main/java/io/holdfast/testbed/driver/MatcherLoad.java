@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a driver in the place of each gateway of a new cluster, each on its own thread. Every method throws a {@link
@@ -78,17 +79,28 @@ public final class MatcherLoad implements AutoCloseable {
     }
 
     public long countProbes() {
-        return sumCounters(checker -> checker.sampledOrders.getProbeCount());
+        return sumCounters(load -> load.getChecker().sampledOrders.getProbeCount());
+    }
+
+    /**
+     * Sends {@code count} requests as fast as the matchers take them, and returns their bytes.
+     *
+     * @param refusals what to send in place of the requests, if anything. No request may follow those.
+     */
+    public long runBurst(long count, @Nullable Refusals refusals, Duration timeout) {
+        long startBytes = sumCounters(GatewayLoad::getSubmittedBytes);
+        callDrivers(load -> load.startBurst(count, refusals), timeout);
+        return sumCounters(GatewayLoad::getSubmittedBytes) - startBytes;
     }
 
     /** Returns how many orders are open according to the reports so far. */
     public long countOpenOrders() {
-        return sumCounters(AnswerChecker::getOpenOrderCount);
+        return sumCounters(load -> load.getChecker().getOpenOrderCount());
     }
 
     /** Tells whether every fill so far has a counterpart with the same trade ID, price and quantity. */
     public boolean areTradesBalanced() {
-        return sumCounters(AnswerChecker::getTradeChecksum) == 0;
+        return sumCounters(load -> load.getChecker().getTradeChecksum()) == 0;
     }
 
     @Override
@@ -103,9 +115,8 @@ public final class MatcherLoad implements AutoCloseable {
                 ANSWER_TIMEOUT);
     }
 
-    private long sumCounters(Function<AnswerChecker, Long> counter) {
-        return callDrivers(load -> CompletableFuture.completedFuture(counter.apply(load.getChecker())), ANSWER_TIMEOUT)
-                .stream()
+    private long sumCounters(Function<GatewayLoad, Long> counter) {
+        return callDrivers(load -> CompletableFuture.completedFuture(counter.apply(load)), ANSWER_TIMEOUT).stream()
                 .mapToLong(Long::longValue)
                 .sum();
     }
