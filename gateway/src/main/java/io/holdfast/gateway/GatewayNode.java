@@ -72,6 +72,7 @@ public final class GatewayNode implements Agent {
     private final OrderTable orderTable;
     private final InputScheduler inputScheduler;
     private final ReplicaFetches fetches;
+    private final CopySender copySender;
     private final CopyLinks copyLinks;
     private final SessionFactory sessions;
     private final LogonService logons;
@@ -130,7 +131,7 @@ public final class GatewayNode implements Agent {
         metrics.bufferBudgetBytes.setValue(heap.getBufferBytes());
         metrics.openOrderBudget.setValue(orderTable.getMaxOpenOrderCount());
 
-        CopySender copySender = new CopySender(
+        copySender = new CopySender(
                 records,
                 new HeldReserve(environment, records, reserveBytes),
                 environment.getRandom().nextLong(),
@@ -256,9 +257,7 @@ public final class GatewayNode implements Agent {
         }
         records.doWork(nowNs);
         client.setMayHaveCancels(
-                copyLinks.hasUncommittedRequests()
-                        || scheduler.hasUncommittedCloses()
-                        || scheduler.hasSettlingSessions(),
+                copySender.hasUrgentRequests() || scheduler.hasUncommittedCloses() || scheduler.hasSettlingSessions(),
                 scheduler.pollOverdueSessions(client.isLimitedToRecords() && client.getLeaderlessNs() == 0));
         // Requests leave before reports are written, because the commit is the longer path.
         workCount += client.doWork(nowNs);

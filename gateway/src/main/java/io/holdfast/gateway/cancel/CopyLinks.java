@@ -115,7 +115,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         return inputPoller.pollNodes(sessionId, gatewayIndex, logonNs, nowNs);
     }
 
-    public boolean hasUncommittedRequests() {
+    private boolean hasUncommittedRequests() {
         return !sender.getProgress().isAllCommitted();
     }
 

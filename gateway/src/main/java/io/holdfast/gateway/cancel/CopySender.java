@@ -147,6 +147,11 @@ public final class CopySender {
         }
     }
 
+    /** Tells whether a held request is uncommitted, apart from those of deferred sessions. */
+    public boolean hasUrgentRequests() {
+        return !records.isRecovered() || records.getUrgentCommittedPosition() < endPosition;
+    }
+
     /** Returns the progress of this gateway's own requests, those of its journal included. */
     CommitProgress getProgress() {
         long committedPosition = records.getCommittedPosition();

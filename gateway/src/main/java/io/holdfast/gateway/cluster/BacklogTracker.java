@@ -32,8 +32,8 @@ final class BacklogTracker {
 
     /** Returns the value for GatewayStatus.mayHaveCancels. The first round starts once {@code isStreamComplete}. */
     boolean pollBacklog(boolean hasBacklog, boolean isStreamComplete, boolean isLimitedToRecords) {
-        long committedPosition = records.getCommittedPosition();
-        long uncommittedBytes = records.getUncommittedBytes();
+        long committedPosition = records.getUrgentCommittedPosition();
+        long uncommittedBytes = records.getUrgentUncommittedBytes();
         if (!isLimitedToRecords) {
             state = hasBacklog && state == State.DRAINED ? State.DRAINED : State.IDLE;
         } else if ((state == State.IDLE && isStreamComplete)

@@ -69,6 +69,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
     private final int recordSlotCount;
+    private final int maxInFlightCount;
     private final FailoverLog failoverLog;
     private final FailoverDelayRecorder delayRecorder;
     private final CommitDelayRecorder commitDelays;
@@ -79,6 +80,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final MatcherStatusDecoder statusDecoder = new MatcherStatusDecoder();
     private final CommitPositionDecoder positionDecoder = new CommitPositionDecoder();
     private final SequenceRecordDecoder recordDecoder = new SequenceRecordDecoder();
+    private final RecordStream.EntryConsumer deferredConsumer = this::offerDeferredRecord;
     private final UnsafeBuffer registration =
             new UnsafeBuffer(new byte[HEADER_LENGTH + RegisterClientEncoder.BLOCK_LENGTH]);
 
@@ -130,6 +132,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         matchers = new MatcherLinks(options.matcherCount());
         witnessFile = new WitnessFile(matchers.getWitness(), environment);
         inFlight = new InFlightRequests(options.maxInFlightCount(), options.maxBatchLength());
+        maxInFlightCount = options.maxInFlightCount();
         recordSlotCount = options.maxInFlightCount() / 8;
         failoverLog = new FailoverLog(metrics);
         commitDelays = new CommitDelayRecorder(clientId);
@@ -180,6 +183,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Returns the reports per second that one session may cause, or 0 for no limit, as while there is no leader. */
     public int getFirmWorkRate() {
         return leader == null ? 0 : leader.firmWorkRate;
+    }
+
+    public int getMaxInFlightCount() {
+        return maxInFlightCount;
     }
 
     public long getSequenceLease() {
@@ -291,7 +298,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
         // Behind a backlog of other records, the next cancel would be held too.
         boolean hasBacklog =
-                mayHaveCancels || hasSettlingSessions || records.getUncommittedBytes() > MIN_RECORD_WINDOW_BYTES;
+                mayHaveCancels || hasSettlingSessions || records.getUrgentUncommittedBytes() > MIN_RECORD_WINDOW_BYTES;
         boolean isStreamComplete = records.isRecovered() && !hasSettlingSessions;
         matchers.setMayHaveCancels(backlog.pollBacklog(hasBacklog, isStreamComplete, isLimitedToRecords));
         boolean isAfterOutage = getLeaderlessNs() >= Deadlines.OUTAGE_PREPARATION_NS
@@ -308,7 +315,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return !isLimitedToRecords()
                 && admissionWindow.hasCapacity(inFlightRequestCount)
                 && !recipient.isStatusOutdated(environment.getClock().getNanoTime())
-                && inFlight.hasCapacity(windowBytes, recordSlotCount);
+                && inFlight.hasCapacity(
+                        windowBytes + (records.hasDeferredSessions() ? computeRecordWindowBytes() : 0),
+                        recordSlotCount);
     }
 
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
@@ -336,16 +345,25 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     @Override
     public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
-        int recordWindowBytes = Math.clamp(
-                records.getUncommittedBytes() / BACKLOG_ROUND_TRIP_COUNT,
-                MIN_RECORD_WINDOW_BYTES,
-                MAX_RECORD_WINDOW_BYTES);
-        if (!inFlight.hasCapacity(windowBytes + recordWindowBytes, 0)) {
+        if (!inFlight.hasCapacity(windowBytes + computeRecordWindowBytes(), 0)) {
             return false;
         }
         noteFirstInFlight();
         inFlight.add(buffer, offset, length, endPosition);
         return true;
+    }
+
+    /** Deferred records get only the stream's own window, and half of the slots. */
+    private boolean offerDeferredRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
+        return inFlight.hasCapacity(computeRecordWindowBytes(), maxInFlightCount / 2)
+                && offerRecord(buffer, offset, length, endPosition);
+    }
+
+    private int computeRecordWindowBytes() {
+        return Math.clamp(
+                records.getUncommittedBytes() / BACKLOG_ROUND_TRIP_COUNT,
+                MIN_RECORD_WINDOW_BYTES,
+                MAX_RECORD_WINDOW_BYTES);
     }
 
     /** Follows the leader and transmits to it. */
@@ -393,6 +411,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         areRecordsTransmitted = records.transmitEntries(this);
         if (areRecordsTransmitted) {
             listener.transmitRequests();
+            records.transmitDeferredEntries(deferredConsumer);
         }
         int sentCount = matchers.hasOutageBacklog()
                 ? inFlight.sendBatches(link, MAX_BACKLOG_BATCH_LENGTH)

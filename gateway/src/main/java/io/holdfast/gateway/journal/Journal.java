@@ -40,6 +40,9 @@ final class Journal {
     /** A second position in the same chunks, for the held requests that have no copy. */
     private JournalReader copyReader;
 
+    /** A third, which passes the entries of {@link DeferredSessions}. */
+    private JournalReader aheadReader;
+
     private long durableMark;
     private long durablePosition;
     private long endOffset;
@@ -57,6 +60,8 @@ final class Journal {
         readWorker = environment.createWorker("journal-reader");
         reader = new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
         copyReader =
+                new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
+        aheadReader =
                 new JournalReader(file, readWorker, recovered.startPosition(), recovered.chunkOffsetsAfterDamage());
         durableMark = recovered.mark();
         durablePosition = recovered.endPosition();
@@ -110,6 +115,7 @@ final class Journal {
         if (!hasChunks()) {
             reader = new JournalReader(file, readWorker, streamPosition, Map.of());
             copyReader = new JournalReader(file, readWorker, streamPosition, Map.of());
+            aheadReader = new JournalReader(file, readWorker, streamPosition, Map.of());
         }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
@@ -121,7 +127,7 @@ final class Journal {
 
     /** Drops every chunk, unless one is being read. The caller has seen all of them committed. */
     void clear() {
-        if (!reader.isRunning() && !copyReader.isRunning()) {
+        if (!reader.isRunning() && !copyReader.isRunning() && !aheadReader.isRunning()) {
             write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
         }
     }
@@ -137,6 +143,11 @@ final class Journal {
     /** Like {@link #readEntries}, with a position of its own. */
     ByteQueue readEntriesToCopy(long streamPosition) {
         return copyReader.readEntries(streamPosition, endOffset);
+    }
+
+    /** Like {@link #readEntries}, with a position of its own. */
+    ByteQueue readEntriesAhead(long streamPosition) {
+        return aheadReader.readEntries(streamPosition, endOffset);
     }
 
     private final class WriteTask {

@@ -38,8 +38,12 @@ public final class RecordStream {
     private final ByteQueue unreleased;
     private final UnsafeBuffer markBuffer = new UnsafeBuffer(new byte[HEADER_LENGTH + JournalMarkEncoder.BLOCK_LENGTH]);
     private final JournalMarkEncoder markEncoder = new JournalMarkEncoder();
+    private final DeferredSessions deferred = new DeferredSessions();
     private long recoveredEndPosition;
     private long transmitPosition;
+    /** The end of the last entry that was transmitted in its turn. */
+    private long sentPosition;
+
     private long committedPosition;
     private long releaseLimit = NEVER;
     private long timedPosition;
@@ -69,7 +73,7 @@ public final class RecordStream {
 
     /** Takes the entries of a {@link RecordStream} in order. */
     public interface EntryConsumer {
-        /** Returns false to refuse the entry that ends at {@code endPosition}; it is then offered again later. A mark ahead of its turn has position 0. */
+        /** Returns false to refuse the entry that ends at {@code endPosition}; it is then offered again later. A mark ahead of its turn has position 0, and any other such entry its negated position. */
         boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition);
     }
 
@@ -144,6 +148,44 @@ public final class RecordStream {
         return unreleased.getTail() - committedPosition;
     }
 
+    public long getEndPosition() {
+        return unreleased.getTail();
+    }
+
+    /** Like {@link #getCommittedPosition}, but the entries of deferred sessions count as committed. */
+    public long getUrgentCommittedPosition() {
+        return deferred.isActive() ? deferred.getCommittedPosition(committedPosition) : committedPosition;
+    }
+
+    public long getUrgentUncommittedBytes() {
+        return unreleased.getTail() - getUrgentCommittedPosition();
+    }
+
+    public boolean isTransmitted(long position) {
+        return position <= transmitPosition;
+    }
+
+    /** Lets the other sessions' entries and requests pass those of {@code sessionId} from {@code startPosition} on. */
+    public void deferSession(int sessionId, long startPosition) {
+        if (isRecovered()) {
+            deferred.addSession(sessionId, startPosition, transmitPosition, sentPosition);
+        }
+    }
+
+    /** From now on, no request is transmitted before the session's entries. */
+    public void endDeferral(int sessionId) {
+        deferred.removeSession(sessionId, transmitPosition);
+    }
+
+    public boolean hasDeferredSessions() {
+        return deferred.isActive();
+    }
+
+    /** Such a session must transmit no request. */
+    public boolean isDeferred(int sessionId) {
+        return deferred.isDeferred(sessionId);
+    }
+
     /** Appends one request and returns the position at which it ends. */
     public long append(DirectBuffer buffer, int offset, int length) {
         unreleased.appendFrame(buffer, offset, length);
@@ -161,10 +203,42 @@ public final class RecordStream {
         urgentPosition = unreleased.getTail();
     }
 
-    /** Offers the entries not yet transmitted to {@code consumer}. Returns true if none is left. */
+    /** Offers the entries not yet transmitted to {@code consumer}, except for deferred ones. Returns true if none is left. */
     public boolean transmitEntries(EntryConsumer consumer) {
         isMarkUrgent =
                 isMarkUrgent && !consumer.offerRecord(markBuffer, 0, markBuffer.capacity(), /* endPosition= */ 0);
+        return deferred.isActive() ? transmitAhead(consumer) : transmitInOrder(consumer);
+    }
+
+    /** Offers the deferred entries, if there are any. Requires that {@link #transmitEntries} has just returned true. */
+    public void transmitDeferredEntries(EntryConsumer consumer) {
+        if (deferred.isActive()) {
+            transmitInOrder(consumer);
+        }
+    }
+
+    private boolean transmitAhead(EntryConsumer consumer) {
+        for (long position; (position = deferred.getAheadPosition()) < unreleased.getTail(); ) {
+            ByteQueue source = position >= unreleased.getHead() ? unreleased : journal.readEntriesAhead(position);
+            if (source.isEmpty()) {
+                return false;
+            }
+            DirectBuffer buffer = source.getBuffer();
+            int offset = source.getOffset(position) + LENGTH_PREFIX_SIZE;
+            int length = buffer.getInt(offset - LENGTH_PREFIX_SIZE);
+            long endPosition = position + LENGTH_PREFIX_SIZE + length;
+            boolean isDue = !deferred.isDeferredEntry(position, buffer, offset);
+            if (isDue && !consumer.offerRecord(buffer, offset, length, -endPosition)) {
+                return false;
+            }
+            deferred.onEntryPassed(endPosition, isDue);
+        }
+        // Only the journal releases an entry that is committed ahead.
+        skipCommitWait();
+        return true;
+    }
+
+    private boolean transmitInOrder(EntryConsumer consumer) {
         while (transmitPosition < unreleased.getTail()) {
             if (isAtDamage()) {
                 return false;
@@ -178,10 +252,17 @@ public final class RecordStream {
             int length = buffer.getInt(offset);
             long endPosition = transmitPosition + LENGTH_PREFIX_SIZE + length;
             if (canReplay(buffer, offset + LENGTH_PREFIX_SIZE)
-                    && !consumer.offerRecord(buffer, offset + LENGTH_PREFIX_SIZE, length, endPosition)) {
-                return false;
+                    && !deferred.wasSentAhead(transmitPosition, buffer, offset + LENGTH_PREFIX_SIZE)) {
+                if (!consumer.offerRecord(buffer, offset + LENGTH_PREFIX_SIZE, length, endPosition)) {
+                    return false;
+                }
+                sentPosition = endPosition;
             }
             transmitPosition = endPosition;
+            if (deferred.tryEndDeferrals(transmitPosition, unreleased.getTail())) {
+                // The commit of a later entry stands for those that were skipped.
+                markPosition = append(markBuffer, 0, markBuffer.capacity());
+            }
         }
         return true;
     }
@@ -222,7 +303,12 @@ public final class RecordStream {
         mayPassDamage = true;
     }
 
+    /** Takes the position with which an entry was offered, unless that was 0. */
     public void onCommitted(long position) {
+        if (position < 0) {
+            deferred.onCommittedAhead(-position);
+            return;
+        }
         if (position <= committedPosition || position > unreleased.getTail()) {
             throw new IllegalStateException("the committed position is " + position + ", expected above "
                     + committedPosition + " and at most " + unreleased.getTail());

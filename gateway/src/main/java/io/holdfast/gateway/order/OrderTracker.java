@@ -242,6 +242,15 @@ public final class OrderTracker {
         return cache.findOrder(key, state) && state.leavesQuantity > 0;
     }
 
+    public boolean isLoading(OrderCache cache) {
+        return cache.isLoading();
+    }
+
+    /** Tells whether a cancel or replace leads to an order that is open or pending. */
+    public boolean namesOpenOrder(OrderCache cache, OrderRequestDecoder request) {
+        return isOrderOpen(cache, computeNoticeKey(cache, request));
+    }
+
     /** Returns the OrderID that a cancel or replace leads to, or 0 for a pending or unknown order. */
     public long findOrderId(OrderCache cache, OrderRequestDecoder request) {
         return isAmendment(request) && findCurrentOrder(cache, computeNoticeKey(cache, request)) ? state.orderId : 0;

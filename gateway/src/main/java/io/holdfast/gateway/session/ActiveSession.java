@@ -364,6 +364,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     void onTimer(long nowNs) {
+        if (flow.getDeferrer().pollDeferralEnd()) {
+            scheduler.resumeTransmit(this);
+        }
         if (flow.isResponseDue()) {
             scheduler.scheduleWork(this);
         }
@@ -393,6 +396,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             entry.getFirm().account().startShedding();
         }
         suspension.pollSuspension(nowNs);
+        if (client.acceptsResponseBlocks()) {
+            flow.getDeferrer().pollBacklog(flow, orders, outbound.getReportIndex());
+        }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
         if (gapDetector.pollDelay(nowNs, socket.isInputSuspended())) {
             protocol.sendDeferredAnswers();
@@ -742,6 +748,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     private void startSettling() {
         state = State.SETTLING;
+        // Cancel-on-disconnect follows them.
+        flow.getDeferrer().markRecordsUrgent();
         entry.setDisconnectTimeNs(clock.getNowNs());
         entry.setLastLogonUnanswered(logonGate.isClosed());
         logonResolver.resolveOwnLogon(LogonResolution.ABANDONED);

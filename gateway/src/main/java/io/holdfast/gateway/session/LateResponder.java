@@ -38,6 +38,7 @@ final class LateResponder {
     private final ClusterClient client;
     private final RecordStream records;
     private final ResponseRun run;
+    private final CancelClassifier cancels;
     private final CopySender copySender;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
@@ -58,6 +59,7 @@ final class LateResponder {
             ClusterClient client,
             RecordStream records,
             ResponseRun run,
+            CancelClassifier cancels,
             CopySender copySender,
             OrderTracker orderTracker,
             GatewayMetrics metrics) {
@@ -65,6 +67,7 @@ final class LateResponder {
         this.client = client;
         this.records = records;
         this.run = run;
+        this.cancels = cancels;
         this.copySender = copySender;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
@@ -118,10 +121,18 @@ final class LateResponder {
                 sendResponse(flow, outbound, rejects.getBuffer());
             } else {
                 orders.trackAmbiguity(request, queue.getHeadRequestNumber() != 0, outbound.getNextSeqNum());
+                boolean isUrgent = isCancel(request) && !cancels.isFutile(request, orders, outbound.getReportIndex());
+                if (isUrgent) {
+                    cancels.addHeldCancel(request, orders, outbound.getReportIndex());
+                }
+                request.sbeRewind();
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel(request) || !flow.isHeadCommitted()) {
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, orders, outbound, isConnected);
+                }
+                if (isUrgent) {
+                    flow.getDeferrer().markRecordsUrgent();
                 }
                 if (noticeLength > 0) {
                     sendResponse(flow, outbound, notice);

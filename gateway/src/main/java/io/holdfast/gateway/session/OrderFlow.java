@@ -35,6 +35,9 @@ final class OrderFlow {
     private static final int MAX_CANCEL_BACKLOG_COUNT = 1024;
     private static final long MAX_CANCEL_BACKLOG_NS = 500_000_000L;
     private static final int WAIT_DECAY_DIVISOR = 8;
+    /** A busy gateway's recovery takes up to a third of the outage. A request that could not wait for its end is refused before it. */
+    private static final int BUSY_WAIT_DECAY_DIVISOR = 3;
+
     private static final int MAX_GAP_INDEX = 1 << 23;
     private static final int MAX_QUEUED_BYTES = 2 * 1024 * 1024;
 
@@ -51,6 +54,7 @@ final class OrderFlow {
     private final RequestQueue queue;
     private final WaitingMassQueries massQueries;
     private final long logonSeqNum;
+    private final RecordDeferrer deferrer;
     private final LongSupplier runIntervalNs;
     private final Consumer<DirectBuffer> trackRefusal;
     private final UnsafeBuffer refusedRequest = new UnsafeBuffer();
@@ -77,8 +81,10 @@ final class OrderFlow {
             ByteBudget totalQueued,
             GatewayMetrics metrics,
             AcceptedLogon logon,
+            RecordDeferrer deferrer,
             LongSupplier runIntervalNs,
             Consumer<DirectBuffer> trackRefusal) {
+        this.deferrer = deferrer;
         this.runIntervalNs = runIntervalNs;
         this.trackRefusal = trackRefusal;
         this.clock = clock;
@@ -101,6 +107,10 @@ final class OrderFlow {
         return queue;
     }
 
+    RecordDeferrer getDeferrer() {
+        return deferrer;
+    }
+
     boolean isEmpty() {
         return queue.isEmpty();
     }
@@ -112,10 +122,12 @@ final class OrderFlow {
 
     void chargeLateResponse(long recordBytes) {
         admission.onGatewayResponse((int) recordBytes);
+        deferrer.onRecordsAppended(recordBytes);
     }
 
+    /** Tells whether a request waits only for the window. */
     boolean hasUntransmitted() {
-        return queue.hasUntransmitted();
+        return queue.hasUntransmitted() && !deferrer.isDeferred();
     }
 
     /** Tells whether the next message must stay unread, for lack of memory or because the gateway is behind with the answers. */
@@ -308,16 +320,14 @@ final class OrderFlow {
     }
 
     private boolean isHeadPastDeadline(long leadTimeNs) {
-        return !queue.isEmpty()
-                && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs()
-                        >= Math.max(getMaxWaitNs(), runIntervalNs.getAsLong());
+        return !queue.isEmpty() && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs() >= getMaxWaitNs();
     }
 
     /** When load shedding starts, a second's cancels are waiting. To hold them would only delay their outcomes. */
     private long getMaxWaitNs() {
         return admission.isShedding() && client.isCommittingPromptly()
                 ? Deadlines.SHEDDING_RESPONSE_DEADLINE_NS
-                : computeMaxWaitNs(client.getLeaderlessNs());
+                : computeMaxWaitNs(client.getLeaderlessNs(), runIntervalNs.getAsLong());
     }
 
     private boolean hasHeadWaitedForLeader() {
@@ -331,13 +341,14 @@ final class OrderFlow {
     }
 
     /**
-     * In a long outage no request waits. The limit falls gradually, because responses then outpace requests, and
+     * In a long outage a request waits only for its run. The limit falls gradually, because responses then outpace requests, and
      * a gateway in its first outage has little capacity to spare. See journal/decisions/response-deadline.md.
      */
-    static long computeMaxWaitNs(long leaderlessNs) {
+    static long computeMaxWaitNs(long leaderlessNs, long runIntervalNs) {
+        int divisor = runIntervalNs > 0 ? BUSY_WAIT_DECAY_DIVISOR : WAIT_DECAY_DIVISOR;
         return Math.clamp(
-                Deadlines.RESPONSE_DEADLINE_NS - (leaderlessNs - Deadlines.RESPONSE_DEADLINE_NS) / WAIT_DECAY_DIVISOR,
-                0,
+                Deadlines.RESPONSE_DEADLINE_NS - (leaderlessNs - Deadlines.RESPONSE_DEADLINE_NS) / divisor,
+                runIntervalNs,
                 Deadlines.RESPONSE_DEADLINE_NS);
     }
 

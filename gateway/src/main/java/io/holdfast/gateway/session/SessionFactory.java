@@ -45,6 +45,7 @@ public final class SessionFactory {
     private final RecordWriter recordWriter;
     private final LateResponder lateResponder;
     private final ResponseRun run;
+    private final CancelClassifier cancels;
     private final RequestShedder shedder;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
@@ -82,7 +83,8 @@ public final class SessionFactory {
                 () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::shiftReportTime);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
         run = new ResponseRun(clock, client);
-        lateResponder = new LateResponder(clock, client, records, run, copySender, orderTracker, metrics);
+        cancels = new CancelClassifier(records, orderTracker);
+        lateResponder = new LateResponder(clock, client, records, run, cancels, copySender, orderTracker, metrics);
         shedder = new RequestShedder(clock, client, records, run);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
@@ -110,7 +112,16 @@ public final class SessionFactory {
     }
 
     OrderFlow createOrderFlow(AcceptedLogon logon, Consumer<DirectBuffer> trackRefusal) {
-        return new OrderFlow(clock, client, translator, totalQueued, metrics, logon, run::getIntervalNs, trackRefusal);
+        return new OrderFlow(
+                clock,
+                client,
+                translator,
+                totalQueued,
+                metrics,
+                logon,
+                new RecordDeferrer(records, cancels, logon.entry().getSessionId(), client.getMaxInFlightCount()),
+                run::getIntervalNs,
+                trackRefusal);
     }
 
     TransmitScheduler createTransmitScheduler() {

@@ -42,6 +42,7 @@ public final class SessionScheduler {
     private @Nullable ArrayList<ActiveSession> overdueSessions;
 
     private @Nullable SessionMove drain;
+    private long lastClosingPosition;
     private int connectedCount;
     private int timerCursor;
     private long timerCredit;
@@ -86,7 +87,7 @@ public final class SessionScheduler {
     }
 
     public boolean hasUncommittedCloses() {
-        return !closingPositions.isEmpty();
+        return lastClosingPosition > records.getUrgentCommittedPosition();
     }
 
     /** Tells whether a connection has ended whose closing record {@link #hasUncommittedCloses} does not cover yet. */
@@ -191,6 +192,10 @@ public final class SessionScheduler {
         }
     }
 
+    void resumeTransmit(ActiveSession session) {
+        transmitScheduler.scheduleSession(session);
+    }
+
     void scheduleTransmit(ActiveSession session, boolean isRequestExcess) {
         shedding.onRequestQueued(session, isRequestExcess);
         transmitScheduler.scheduleSession(session);
@@ -224,7 +229,8 @@ public final class SessionScheduler {
             ActiveSession session = sessions.get(timerCursor);
             if (session.isFinished()) {
                 ArrayListUtil.fastUnorderedRemove(sessions, timerCursor);
-                closingPositions.addLong(records.getCommittedPosition() + records.getUncommittedBytes());
+                lastClosingPosition = records.getEndPosition();
+                closingPositions.addLong(lastClosingPosition);
             } else {
                 session.onTimer(nowNs);
                 timerCursor++;
