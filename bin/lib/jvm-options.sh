@@ -76,7 +76,8 @@ select_jvm_options() {
       ;;
     learner)
       # The heap holds the feed's replay buffer, its subscribers' backlogs, and about 100 bytes for each resting order.
-      add_node_options 256m 1g 4g
+      # It grows with them, and the maximum is only reserved address space.
+      add_node_options 256m 1g 16g
       skip_optimization platform.simulation loadgen gateway
       use_huge_pages
       reserve_file_descriptors
@@ -102,7 +103,7 @@ select_jvm_options() {
       # Otherwise the garbage of TLS lands on gigabytes of new pages, at a page fault each. See journal/measurements/tls.md.
       [[ " $* " != *" --tls "* ]] || jvm_options+=(-XX:ZCollectionIntervalMinor=1)
       ;;
-    export | audit | backup | verify-backup | restore | watch) jvm_options+=(-XX:+UseSerialGC) ;;
+    export | audit | backup | verify-backup | restore | promote-standby | watch) jvm_options+=(-XX:+UseSerialGC) ;;
     *) jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
   esac
   # The last value of an option wins.

@@ -35,6 +35,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The market data of {{ $labels.instance }} is stale."}
+      - alert: HoldfastLearnerLagging
+        expr: holdfast_learner_lag_milliseconds > 1000
+        for: 10s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is more than a second behind the leader."}
       - alert: HoldfastFrequentElections
         expr: max(increase(holdfast_elections_total[10m])) > 200
         labels: {severity: warning}

@@ -17,6 +17,7 @@ import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
 import io.holdfast.cli.admin.VenueCommands;
 import io.holdfast.cli.backup.BackupCommands;
+import io.holdfast.cli.backup.StandbyCommands;
 import io.holdfast.cli.feed.SubscribersCommand;
 import io.holdfast.cli.feed.WatchCommand;
 import io.holdfast.config.ConfigException;
@@ -78,6 +79,8 @@ public final class HoldfastCommand {
             BackupCommands.Backup.class,
             BackupCommands.Verify.class,
             BackupCommands.Restore.class,
+            StandbyCommands.InitStandby.class,
+            StandbyCommands.PromoteStandby.class,
             VenueCommands.Resume.class,
             VenueCommands.CancelFirm.class,
             VenueCommands.CloseDay.class,

@@ -47,6 +47,7 @@ import io.holdfast.protocol.sbe.FetchRecordsDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesCommittedDecoder;
 import io.holdfast.protocol.sbe.MatcherBudgetDecoder;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -226,6 +227,7 @@ final class EngineAgent implements Agent {
                 peerVersions.observeLinks(historyReplicator.observeLinks(gatewayInput), membership::onLinkOpened));
         MatcherLinks learnerLinks = new MatcherLinks();
         learnerLinks.addService(new RecordServer(engine, (_, _, _) -> {}), FetchRecordsDecoder.class);
+        learnerLinks.addService(archive.createLearnerHandler(), ReadArchiveBlockDecoder.class);
         router.setHandler(NodeId.Kind.LEARNER, learnerLinks);
         gatewayOutages = new GatewayOutageRecorder(environment.getClock(), history, engine, liveness);
         commandRecorder = new CommandRecorder(history);

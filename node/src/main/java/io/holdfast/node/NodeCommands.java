@@ -135,6 +135,7 @@ public final class NodeCommands {
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {
                 LearnerNode node = LearnerNode.createForProduction(
                         config, learnerId, faults.decorateEnvironment(environment), subscribers);
+                SoftHeapLimit.startAdjusting();
                 WarmUpThread.startForLearner(config);
                 return new NodeRunner.Node(
                         faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, () -> false);

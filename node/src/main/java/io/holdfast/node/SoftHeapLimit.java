@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /**
  * Keeps the JVM's SoftMaxHeapSize above the live data. The launcher's value suits a usual day, and ZGC collects without
- * a break once a gateway's open orders exceed it. See journal/decisions/session-isolation.md.
+ * a break once a gateway's or a learner's open orders exceed it. See journal/decisions/session-isolation.md.
  */
 final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";

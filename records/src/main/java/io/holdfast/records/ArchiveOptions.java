@@ -1,7 +1,9 @@
 package io.holdfast.records;
 
+import io.holdfast.control.NodeNames;
 import io.holdfast.control.operator.ClientOptions;
 import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.platform.NodeId;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +23,29 @@ final class ArchiveOptions {
             description = "Read the archive files in this directory, without a cluster.")
     private @Nullable Path directory;
 
+    @Option(
+            names = "--learner",
+            paramLabel = "LEARNER",
+            description = "Read the archive of this learner, not of the matchers.")
+    private @Nullable String learnerName;
+
+    boolean hasLearner() {
+        return learnerName != null;
+    }
+
     boolean hasDirectory() {
         return directory != null;
     }
 
     void useArchive(Consumer<Archive> action) {
         if (directory == null) {
-            useClient(client -> action.accept(new ClusterArchive(client)));
+            clientOptions.runWithClient((file, client) -> action.accept(new ClusterArchive(
+                    client,
+                    learnerName == null
+                            ? null
+                            : NodeNames.parseNode(file.config(), NodeId.Kind.LEARNER, learnerName))));
+        } else if (hasLearner()) {
+            throw new IllegalArgumentException("--archive and --learner exclude each other");
         } else {
             action.accept(new DirectoryArchive(directory, this::fetchCatalog));
         }

@@ -69,6 +69,8 @@ public final class AuditCommand implements Runnable {
             archiveOptions.useArchive(archive -> printArchivedDate(archive, archivedDate));
         } else if (archiveOptions.hasDirectory()) {
             throw new IllegalArgumentException("--archive needs --date");
+        } else if (archiveOptions.hasLearner()) {
+            throw new IllegalArgumentException("--learner needs --date");
         } else {
             archiveOptions.useClient(this::printRetainedDays);
         }

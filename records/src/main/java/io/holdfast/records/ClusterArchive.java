@@ -26,8 +26,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads each block from any matcher that has an intact copy, from a follower if possible. It needs no leader. */
+/** Reads each block from any matcher that has an intact copy, from a follower if possible. It needs no leader. Or it reads from one learner alone. */
 public final class ClusterArchive implements Archive {
     /** Ten times the venue's usual day takes about half an hour to archive. */
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofHours(1);
@@ -55,13 +56,15 @@ public final class ClusterArchive implements Archive {
             int reclaimedSet) {
         static Day decodeMessage(NodeId matcher, ClosedDayInfoDecoder info) {
             DayId id = CloseTimes.decodeDayId(info);
+            // What a learner lacks says nothing about the cluster.
+            int memberSet = Membership.toSet(List.of(matcher));
             return new Day(
                     new ArchiveFile(id, LocalDate.ofEpochDay(info.epochDay()), info.fileSize()),
                     info.removed() == Flag.TRUE,
                     info.fileSize() > 0 ? List.of(matcher) : List.of(),
-                    info.damaged() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0,
-                    info.missing() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0,
-                    info.reclaimed() == Flag.TRUE ? Membership.toSet(matcher.index()) : 0);
+                    info.damaged() == Flag.TRUE ? memberSet : 0,
+                    info.missing() == Flag.TRUE ? memberSet : 0,
+                    info.reclaimed() == Flag.TRUE ? memberSet : 0);
         }
 
         /** Tells whether every matcher has said that it neither has the file nor can write it. */
@@ -113,13 +116,20 @@ public final class ClusterArchive implements Archive {
     }
 
     private final OperatorClient client;
+    private final @Nullable NodeId learner;
     private final List<NodeId> matchers = new ArrayList<>();
     private boolean isGatewayRequired;
     private Instant leaderSeenTime = Instant.now();
     private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, CloseTimes.UNKNOWN, /* hasLeader= */ false);
 
     public ClusterArchive(OperatorClient client) {
+        this(client, null);
+    }
+
+    /** With a {@code learner}, the matchers are asked only for their status. */
+    public ClusterArchive(OperatorClient client, @Nullable NodeId learner) {
         this.client = client;
+        this.learner = learner;
     }
 
     public List<Day> listDays() {
@@ -150,7 +160,7 @@ public final class ClusterArchive implements Archive {
 
     /** Merges what the reachable matchers know. */
     Listing fetchListing() {
-        ClusterStatus status = client.waitForMatchers();
+        ClusterStatus status = learner == null ? client.waitForMatchers() : client.queryMatchers();
         // Such a leader seals no day, so it gets the same timeout as an absent one.
         isGatewayRequired =
                 status.findLeader().filter(NodeStatus::hasDeferredExpiriesNote).isPresent();
@@ -159,11 +169,12 @@ public final class ClusterArchive implements Archive {
         }
         matchers.clear();
         Map<Integer, Day> days = new TreeMap<>();
-        String failure = status.describeProblems();
+        ClusterStatus sources = learner == null ? status : waitForLearner(learner, status);
+        String failure = sources.describeProblems();
         List<ClosedDayInfoDecoder> infos = new ArrayList<>();
         long openEpochDay = 0;
         boolean hasLeader = false;
-        for (NodeStatus matcher : status.listMatchersForReading()) {
+        for (NodeStatus matcher : sources.listMatchersForReading()) {
             try {
                 for (ClosedDayInfoDecoder info : streamInfos(matcher.node()).toList()) {
                     // Only recovering matchers follow the leader. A file that it does not list is of an abandoned
@@ -174,14 +185,20 @@ public final class ClusterArchive implements Archive {
                     openEpochDay = Math.max(openEpochDay, info.openEpochDay());
                     infos.add(info);
                 }
-                hasLeader |= status.findLeader().filter(matcher::equals).isPresent();
+                hasLeader |= status.findLeader()
+                        .filter(leader -> learner == null
+                                ? matcher.equals(leader)
+                                : matcher.appliedIndex() >= leader.commitIndex())
+                        .isPresent();
                 matchers.add(matcher.node());
             } catch (CommandException e) {
                 failure = e.getMessage();
             }
         }
         if (matchers.isEmpty()) {
-            throw new CommandException(CommandException.UNAVAILABLE, "no matcher has listed its archive: " + failure);
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    (learner == null ? "no matcher has" : learner + " has not") + " listed its archive: " + failure);
         }
         lastListing = new Listing(
                 List.copyOf(days.values()),
@@ -189,6 +206,13 @@ public final class ClusterArchive implements Archive {
                 CloseTimes.decodeMessages(infos),
                 hasLeader);
         return lastListing;
+    }
+
+    /** Returns the status of {@code source}, if possible once it has applied all that the leader of {@code status} had committed. */
+    private ClusterStatus waitForLearner(NodeId source, ClusterStatus status) {
+        long commitIndex = status.findLeader().map(NodeStatus::commitIndex).orElse(0L);
+        return new ClusterStatus(List.of(Polling.pollUntil(
+                () -> client.queryNode(source), sample -> sample.appliedIndex() >= commitIndex, ELECTION_TIMEOUT)));
     }
 
     /** Waits for a day that is still being archived. */
@@ -220,8 +244,8 @@ public final class ClusterArchive implements Archive {
         if (!lastListing.toCurrentCatalog().coversDate(date)) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
-                    "the output may be incomplete: there is no leader, and " + matchers + " may have missed a close on "
-                            + date);
+                    "the output may be incomplete: " + (learner == null ? "there is no leader, and " : "") + matchers
+                            + " may have missed a close on " + date);
         }
     }
 
@@ -239,6 +263,15 @@ public final class ClusterArchive implements Archive {
                             CommandException.UNAVAILABLE,
                             "no reachable matcher has " + day.file.getPath() + ", whose reports are reclaimed");
                 }
+            }
+            if (learner != null
+                    && streamInfos(learner)
+                            .anyMatch(info -> info.missing() == Flag.TRUE
+                                    && days.stream()
+                                            .anyMatch(day -> day.file.day().dayNumber() == info.dayNumber()))) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE,
+                        learner + " has not yet copied the archived days whose reports are reclaimed");
             }
             if (Instant.now().isAfter(deadline) || Instant.now().isAfter(leaderSeenTime.plus(LEADER_TIMEOUT))) {
                 throw new CommandException(

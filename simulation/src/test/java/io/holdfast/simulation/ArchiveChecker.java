@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 
-/** Closes the last day of a run, and compares every matcher's archive with what the brokers received. */
+/** Closes the last day of a run, and compares every replica's archive with what the brokers received. */
 final class ArchiveChecker {
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -42,6 +42,14 @@ final class ArchiveChecker {
                 .allMatch(matcher -> readIntactDays(matcher).equals(expected))) {
             simulation.report.addFailure("the matchers' archives differ");
         }
+        simulation.learners.ifPresent(learners -> cluster.waitUntil("every learner has the matchers' archive", () -> {
+            simulation.simulator.runFor(100 * Durations.MILLISECOND_NS);
+            // The schedule may close a further day meanwhile.
+            return learners.members.stream()
+                    .map(ArchiveChecker::readIntactDays)
+                    .allMatch(days -> days.size() >= expected.size()
+                            && days.subList(0, expected.size()).equals(expected));
+        }));
         simulation.report.addCount("archived days", expected.size());
         List<DirectBuffer> messages = expected.stream().flatMap(List::stream).toList();
         compareWithBrokers(messages);
@@ -94,8 +102,8 @@ final class ArchiveChecker {
     }
 
     /** Returns the messages of each undamaged file. */
-    private static List<List<DirectBuffer>> readIntactDays(MatcherMember matcher) {
-        Disk disk = matcher.node.getDisk();
+    private static List<List<DirectBuffer>> readIntactDays(ClusterMember replica) {
+        Disk disk = replica.node.getDisk();
         return disk.listFiles(ArchiveFile.DIRECTORY).stream()
                 .flatMap(name -> ArchiveFile.parseName(name).stream())
                 .flatMap(file -> readDay(disk, file).stream())

@@ -4,6 +4,7 @@ import io.holdfast.config.FeedEntry;
 import io.holdfast.config.FeedSubscribers;
 import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.Secret;
+import io.holdfast.consensus.learner.LearnerLog;
 import io.holdfast.matcher.learner.LearnerNode;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -30,6 +31,10 @@ final class LearnerMember extends ClusterMember {
         this.entryHashes = entryHashes;
         // A learner holds back no activation, so the operator upgrades it first.
         setMaxClusterVersion(ClusterVersion.LATEST + 1);
+    }
+
+    LearnerLog getLog() {
+        return learner.getLog();
     }
 
     FeedEntry getFeed() {

@@ -122,6 +122,10 @@ public final class NodeAdminCommands {
                     "Let a recovering matcher vote although absent disks may hold committed entries that it lacks.")
     public static final class ForceRecovery extends AdminCommand {
         private static final int MAX_ATTEMPT_COUNT = 10;
+        private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+        private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(5);
+
+        private record Recovery(Broadcast broadcast, String note) {}
 
         @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default every recovering matcher.")
         private @Nullable String matcherName;
@@ -139,6 +143,19 @@ public final class NodeAdminCommands {
             if (namedMatcher == null && tryRecordLossThroughLeader(client, 1)) {
                 return;
             }
+            Recovery recovery = recoverCluster(file, client, namedMatcher, RECOVERY_TIMEOUT);
+            output.printResult(
+                    "Opened the recovery gate of " + recovery.broadcast.describeNodes() + ": " + recovery.note + ".",
+                    recovery.broadcast.toRow().addValue("note", recovery.note));
+        }
+
+        /** Forces every recovering matcher of a cluster without a leader, and waits until a leader has recorded the loss. */
+        public static void recoverCluster(ClusterFile file, OperatorClient client, Duration timeout) {
+            recoverCluster(file, client, null, timeout);
+        }
+
+        private static Recovery recoverCluster(
+                ClusterFile file, OperatorClient client, @Nullable NodeId namedMatcher, Duration timeout) {
             ClusterStatus status = queryLeaderlessCluster(client);
             List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
             Membership membership = file.config().getMembership();
@@ -149,10 +166,8 @@ public final class NodeAdminCommands {
             if (!isMajorityForced) {
                 broadcast.checkFailures();
             }
-            String note = waitForRecovery(client, broadcast, isMajorityForced);
-            output.printResult(
-                    "Opened the recovery gate of " + broadcast.describeNodes() + ": " + note + ".",
-                    broadcast.toRow().addValue("note", note));
+            return new Recovery(
+                    broadcast, waitForRecovery(client, broadcast, isMajorityForced ? timeout : MINORITY_TIMEOUT));
         }
 
         /** Old disks elect a leader by themselves once the gateways that contradicted them are stopped. */
@@ -212,13 +227,13 @@ public final class NodeAdminCommands {
                             reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
         }
 
-        private static String waitForRecovery(OperatorClient client, Broadcast broadcast, boolean isMajorityForced) {
+        private static String waitForRecovery(OperatorClient client, Broadcast broadcast, Duration timeout) {
             String prefix = "opened the recovery gate of " + broadcast.describeNodes() + ", but ";
             NodeStatus leader = Polling.pollUntil(
                             () -> client.queryMatchers().findLeader(),
                             sample ->
                                     sample.filter(NodeStatus::hasSuspensionNote).isPresent(),
-                            Duration.ofSeconds(isMajorityForced ? 60 : 5))
+                            timeout)
                     .orElseThrow(
                             () -> new CommandException(
                                     CommandException.UNAVAILABLE,

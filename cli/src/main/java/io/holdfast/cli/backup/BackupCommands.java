@@ -8,6 +8,7 @@ import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.ClientOptions;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.CurrentMatchers;
+import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FormatIds;
@@ -40,6 +41,37 @@ public final class BackupCommands {
                         .addValue("archived_day_count", dayCount));
     }
 
+    static BackupManifest takeBackup(
+            ClusterConfig config,
+            OperatorClient client,
+            NodeId source,
+            Path directory,
+            long bytesPerSecond,
+            boolean isClusterLost) {
+        try (FileDisk disk = new FileDisk(directory)) {
+            BackupDirectory.requireEmpty(disk, directory);
+            return new BackupDownload(client, source, disk, bytesPerSecond)
+                    .writeBackup(config, directory, isClusterLost);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write the backup in " + directory + ": " + e, e);
+        }
+    }
+
+    static void restoreBackup(
+            Path directory, BackupManifest manifest, ClusterConfig config, NodeId matcher, Path dataDirectory) {
+        try (FileDisk disk = new FileDisk(dataDirectory)) {
+            BackupDirectory.requireEmpty(disk, dataDirectory);
+            // The new format ID keeps out every node that returns on a disk from before the restore.
+            DataDirectories.restoreDirectory(
+                    config,
+                    matcher,
+                    disk,
+                    FormatIds.generateId(new SecureRandom()),
+                    manifest.toSnapshot(),
+                    () -> new BackupDirectory(directory).copyFiles(manifest, disk, dataDirectory));
+        }
+    }
+
     private static BackupManifest verifyBackup(Path directory) {
         try {
             return new BackupDirectory(directory).verifyFiles();
@@ -51,8 +83,8 @@ public final class BackupCommands {
     /** {@code holdfast backup}. */
     @Command(name = "backup", description = "Copy the state and the archive of the running cluster to a directory.")
     public static final class Backup implements Runnable {
-        @Parameters(arity = "0..1", paramLabel = "MATCHER", description = "By default a follower.")
-        private @Nullable String matcherName;
+        @Parameters(arity = "0..1", paramLabel = "NODE", description = "A matcher or a learner. By default a follower.")
+        private @Nullable String sourceName;
 
         @Option(
                 names = "--to",
@@ -77,22 +109,26 @@ public final class BackupCommands {
                 throw new IllegalArgumentException("--rate-mib is " + rateMib + "; expected at least 1");
             }
             clientOptions.runWithClient((file, client) -> {
-                NodeId namedMatcher = matcherName == null
-                        ? null
-                        : NodeNames.parseNode(file.config(), NodeId.Kind.MATCHER, matcherName);
-                NodeId matcher = CurrentMatchers.selectMatcher(
-                                () -> namedMatcher == null
+                NodeId namedSource = sourceName == null ? null : NodeNames.parseNode(file.config(), sourceName);
+                if (namedSource != null && !namedSource.isReplica()) {
+                    throw new IllegalArgumentException("NODE is " + namedSource + "; expected a matcher or a learner");
+                }
+                NodeId source = CurrentMatchers.selectMatcher(
+                                () -> namedSource == null
                                         ? client.queryMatchers()
-                                        : new ClusterStatus(List.of(client.queryNode(namedMatcher))),
+                                        : new ClusterStatus(List.of(client.queryNode(namedSource))),
                                 client.queryLeader().commitIndex())
                         .node();
-                try (FileDisk disk = new FileDisk(directory)) {
-                    BackupDirectory.requireEmpty(disk, directory);
-                    BackupDownload download = new BackupDownload(client, matcher, disk, (long) rateMib << 20);
-                    printManifest(output, "Copied and verified", download.writeBackup(file.config(), directory));
-                } catch (IOException e) {
-                    throw new UncheckedIOException("cannot write the backup in " + directory + ": " + e, e);
-                }
+                printManifest(
+                        output,
+                        "Copied and verified",
+                        takeBackup(
+                                file.config(),
+                                client,
+                                source,
+                                directory,
+                                (long) rateMib << 20,
+                                /* isClusterLost= */ false));
             });
         }
     }
@@ -158,17 +194,7 @@ public final class BackupCommands {
                 throw new IllegalArgumentException(
                         directory + " belongs to cluster " + manifest.clusterId() + ", expected " + config.clusterId());
             }
-            try (FileDisk disk = new FileDisk(dataDirectory)) {
-                BackupDirectory.requireEmpty(disk, dataDirectory);
-                // The new format ID keeps out every node that returns on a disk from before the restore.
-                DataDirectories.restoreDirectory(
-                        config,
-                        matcher,
-                        disk,
-                        FormatIds.generateId(new SecureRandom()),
-                        manifest.toSnapshot(),
-                        () -> new BackupDirectory(directory).copyFiles(manifest, disk, dataDirectory));
-            }
+            restoreBackup(directory, manifest, config, matcher, dataDirectory);
             printManifest(output, "Restored", manifest);
         }
     }

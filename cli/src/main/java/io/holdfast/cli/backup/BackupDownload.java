@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableBoolean;
 
-/** Copies a new snapshot of one matcher and the archive, at a limited rate, and verifies every record of the copy. */
+/** Copies a new snapshot of one matcher or learner and the archive, at a limited rate, and verifies every record of the copy. */
 final class BackupDownload {
     /** A matcher waits up to a minute for its turn. */
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(5);
@@ -51,7 +51,7 @@ final class BackupDownload {
     private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
 
     private final OperatorClient client;
-    private final NodeId matcher;
+    private final NodeId source;
     private final Disk disk;
     private final long bytesPerSecond;
     private final SnapshotVerifier verifier;
@@ -59,20 +59,24 @@ final class BackupDownload {
     private final Map<FileExtent, String> checksums = new HashMap<>();
     private Instant dueTime = Instant.EPOCH;
 
-    BackupDownload(OperatorClient client, NodeId matcher, Disk disk, long bytesPerSecond) {
+    BackupDownload(OperatorClient client, NodeId source, Disk disk, long bytesPerSecond) {
         this.client = client;
-        this.matcher = matcher;
+        this.source = source;
         this.disk = disk;
         this.bytesPerSecond = bytesPerSecond;
         verifier = new SnapshotVerifier(disk, EngineConfig.forProduction(), this::limitRate);
     }
 
-    /** {@code directory} is that of the disk. */
-    BackupManifest writeBackup(ClusterConfig config, Path directory) throws IOException {
-        ClusterArchive archive = new ClusterArchive(client);
+    /**
+     * {@code directory} is that of the disk.
+     *
+     * @param isClusterLost whether to go on without the archived days that the source lacks
+     */
+    BackupManifest writeBackup(ClusterConfig config, Path directory, boolean isClusterLost) throws IOException {
+        ClusterArchive archive = new ClusterArchive(client, source.kind() == NodeId.Kind.LEARNER ? source : null);
         // The snapshot is taken later, so it needs none of the days that are removed here.
-        List<ClusterArchive.Day> earlierDays = archive.listDaysOf(matcher);
-        client.sendCommand(matcher, Requests.createStartBackup(), "the backup of " + matcher);
+        List<ClusterArchive.Day> earlierDays = archive.listDaysOf(source);
+        client.sendCommand(source, Requests.createStartBackup(), "the backup of " + source);
         Snapshot snapshot = downloadSnapshot();
         Map<String, String> checksumsByPath = new HashMap<>();
         for (FileExtent extent : snapshot.extents()) {
@@ -82,7 +86,8 @@ final class BackupDownload {
         Membership membership = config.getMembership();
         List<ArchiveFile> files =
                 archive.waitForFiles(days -> selectDays(earlierDays, days, snapshot.timestampNs()).stream()
-                        .filter(day -> !day.isLost(membership))
+                        .filter(day -> !day.isLost(membership)
+                                && !(isClusterLost && day.holders().isEmpty()))
                         .toList());
         archive.getLastListing().days().stream()
                 .filter(day -> day.isLost(membership))
@@ -139,11 +144,11 @@ final class BackupDownload {
     private Snapshot downloadSnapshot() {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             DirectBuffer manifest = Polling.pollUntil(
-                    () -> client.readBytes(matcher, Requests.createReadBackup(0, 0, 0)),
+                    () -> client.readBytes(source, Requests.createReadBackup(0, 0, 0)),
                     bytes -> bytes.capacity() > 0,
                     SNAPSHOT_TIMEOUT);
             if (manifest.capacity() == 0) {
-                throw new CommandException(CommandException.UNAVAILABLE, matcher + " has not finished a snapshot");
+                throw new CommandException(CommandException.UNAVAILABLE, source + " has not finished a snapshot");
             }
             Snapshot snapshot = Snapshot.decode(manifest, 0);
             for (FileExtent obsolete : List.copyOf(checksums.keySet())) {
@@ -160,7 +165,7 @@ final class BackupDownload {
         }
         throw new CommandException(
                 CommandException.UNAVAILABLE,
-                matcher + " replaces its snapshot faster than it is copied; raise --rate-mib");
+                source + " replaces its snapshot faster than it is copied; raise --rate-mib");
     }
 
     /** Returns false if the snapshot has been replaced. */
@@ -170,7 +175,7 @@ final class BackupDownload {
         try (DiskFile file = disk.openDirectFile(extent.path())) {
             for (long position = 0; position < extent.length(); ) {
                 DirectBuffer chunk =
-                        client.readBytes(matcher, Requests.createReadBackup(snapshot.index(), extentIndex, position));
+                        client.readBytes(source, Requests.createReadBackup(snapshot.index(), extentIndex, position));
                 if (chunk.capacity() == 0) {
                     disk.deleteFile(extent.path());
                     return false;
@@ -219,7 +224,7 @@ final class BackupDownload {
             }
         } catch (IOException e) {
             throw new CommandException(
-                    "the copy from " + matcher + " failed its verification, so try another matcher: " + e.getMessage());
+                    "the copy from " + source + " failed its verification, so try another matcher: " + e.getMessage());
         }
     }
 
@@ -231,7 +236,7 @@ final class BackupDownload {
     }
 
     private CommandOutcome querySlice(FileExtent extent, long offset, boolean startsRepair) {
-        return client.requestOutcome(matcher, Requests.createConfirmBackupDamage(extent.path(), offset, startsRepair));
+        return client.requestOutcome(source, Requests.createConfirmBackupDamage(extent.path(), offset, startsRepair));
     }
 
     private void limitRate(long byteCount) {

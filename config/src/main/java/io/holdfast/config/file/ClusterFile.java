@@ -51,7 +51,7 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
             "spin_time_us",
             "single_threaded_matcher",
             "link_compression");
-    private static final List<String> TABLE_NAMES = List.of(
+    static final List<String> TABLE_NAMES = List.of(
             "matcher", "gateway", "learner", "replication", "fix", "trading_day", "storage", "fix_tls", "link_tls");
 
     /** Reads cluster.toml. The keys are read when a process opens its links. */

@@ -90,6 +90,15 @@ final class TomlDocument {
         return new TomlDocument(file, newLines);
     }
 
+    /** Returns {@code [name]} as text without its comments, or an empty text if it is absent. */
+    String formatTable(String name) {
+        try {
+            return hasTable(name) ? "\n[" + name + "]\n" + new TomlMapper().writeValueAsString(root.get(name)) : "";
+        } catch (JsonProcessingException e) {
+            throw new ConfigException(file, e);
+        }
+    }
+
     /** Returns a copy with {@code text} at its end. */
     TomlDocument appendText(String text) {
         return new TomlDocument(

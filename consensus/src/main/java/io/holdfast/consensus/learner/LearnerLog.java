@@ -12,8 +12,10 @@ import io.holdfast.consensus.sbe.SnapshotRefusalDecoder;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotInstaller;
 import io.holdfast.consensus.snapshot.SnapshotManager;
+import io.holdfast.consensus.snapshot.SnapshotServer;
 import io.holdfast.consensus.storage.Entries;
 import io.holdfast.consensus.storage.LogStore;
+import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.consensus.storage.StorageLimits;
 import io.holdfast.consensus.wire.Inbox;
 import io.holdfast.consensus.wire.Outbox;
@@ -25,6 +27,7 @@ import io.holdfast.platform.Worker;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.MalformedMessageException;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,9 @@ public final class LearnerLog implements Agent, LinkHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(LearnerLog.class);
     private static final long PROBE_INTERVAL_NS = 40_000_000;
+
+    /** A learner that is further behind is catching up, which a snapshot would slow. */
+    private static final long MAX_LAG_NS = 1_000_000_000;
 
     /**
      * The identity and the limits of one learner.
@@ -59,6 +65,7 @@ public final class LearnerLog implements Agent, LinkHandler {
     private final Applier applier;
     private final SnapshotManager snapshots;
     private final SnapshotInstaller installer;
+    private final SnapshotServer server;
     private final StorageRepair repair;
     private final SourceSelector selector;
     private final FreshnessTracker freshness = new FreshnessTracker();
@@ -83,6 +90,8 @@ public final class LearnerLog implements Agent, LinkHandler {
                 worker,
                 config.snapshotThresholdBytes(),
                 limits.segmentBytes());
+        server =
+                new SnapshotServer(log, snapshots, outbox, environment.getDisk(), worker, limits, /* memberCount= */ 0);
         installer = new SnapshotInstaller(
                 environment, log, snapshots, outbox, worker, limits, voterCount, config.snapshotBytesPerSecond());
         installer.enableResumption();
@@ -133,6 +142,11 @@ public final class LearnerLog implements Agent, LinkHandler {
         return log.getCounters();
     }
 
+    /** Like {@link ReplicatedLog#leaseSnapshot}. */
+    public Optional<Snapshot> leaseSnapshot(long minIndex) {
+        return server.leaseSnapshot(minIndex, environment.getClock().getNanoTime());
+    }
+
     public void requestSnapshot() {
         snapshots.requestSnapshot();
     }
@@ -153,7 +167,8 @@ public final class LearnerLog implements Agent, LinkHandler {
             outbox.broadcastLearnerProbe(nowNs);
         }
         followSource(nowNs);
-        snapshots.doWork(Long.MAX_VALUE, /* isServing= */ false, /* hasTurn= */ true);
+        snapshots.setRecovering(freshness.getCurrentAsOfNs() < nowNs - MAX_LAG_NS);
+        snapshots.doWork(Long.MAX_VALUE, server.isServing(nowNs), /* hasTurn= */ true);
         installer.doWork(nowNs);
         repair.doWork(ReplicatedLog.NO_NODE, nowNs);
         return workCount;

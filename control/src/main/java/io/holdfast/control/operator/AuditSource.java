@@ -36,6 +36,23 @@ public final class AuditSource {
         isCurrent = status.findLeader().isPresent();
     }
 
+    /** Reads from {@code matcher}, whether it is current or not. */
+    public AuditSource(OperatorClient client, NodeStatus matcher) {
+        this.client = client;
+        this.matcher = matcher;
+        isCurrent = false;
+    }
+
+    /** Returns nothing if the session has had no report, or if its last one is no longer retained. */
+    public Optional<StoredMessage> findLastReport(SessionInfo session) {
+        return session.lastReportIndex() == 0
+                ? Optional.empty()
+                : streamItems(cursor -> Requests.createListReports(
+                                session.sessionId(), Math.max(cursor, session.lastReportIndex())))
+                        .findFirst()
+                        .map(StoredMessage::decodeReportDelivery);
+    }
+
     /** Returns a warning if the matcher may lack committed messages. */
     public Optional<String> findWarning() {
         return isCurrent

@@ -25,7 +25,7 @@ public final class CurrentMatchers {
                 .findFirst()
                 .orElseThrow(() -> new CommandException(
                         CommandException.UNAVAILABLE,
-                        "the matcher to read from has not applied entry " + commitIndex
+                        "the node to read from has not applied entry " + commitIndex
                                 + ", which the leader has committed; see 'holdfast status'"));
     }
 }

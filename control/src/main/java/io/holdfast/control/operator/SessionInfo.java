@@ -22,6 +22,7 @@ public record SessionInfo(
         boolean isLoggedOn,
         long nextInboundSeqNum,
         long nextOutboundSeqNum,
+        long lastReportIndex,
         long backlogCount) {
     static SessionInfo decodeMessage(DirectBuffer buffer) {
         SessionInfoDecoder decoder = new SessionInfoDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
@@ -34,6 +35,7 @@ public record SessionInfo(
                 decoder.loggedOn() == Flag.TRUE,
                 decoder.nextInboundSeqNum(),
                 decoder.nextOutboundSeqNum(),
+                decoder.lastReportIndex(),
                 decoder.lastReportIndex() - decoder.deliveredReportIndex());
     }
 }

@@ -52,7 +52,7 @@ final class ArchivePeers implements LinkHandler {
     private int missAnswerCount;
     private long maxAnsweredFileSize;
 
-    /** {@code server} answers a peer's request. */
+    /** {@code server} answers a peer's request. A learner's {@code selfIndex} is {@code memberCount}. */
     ArchivePeers(
             Clock clock,
             int selfIndex,
@@ -75,6 +75,9 @@ final class ArchivePeers implements LinkHandler {
     }
 
     void announceDayCount(int dayCount) {
+        if (!membership.isMember(selfIndex)) {
+            return;
+        }
         dayCounts[selfIndex] = dayCount;
         progressEncoder.dayCount(dayCount);
         for (int index = 0; index < links.length; index++) {
@@ -94,7 +97,8 @@ final class ArchivePeers implements LinkHandler {
 
     /** Returns the size of the peers' largest file of the day if all that are not retired have answered the last fetch without a block, else 0. */
     long getFileSizeIfBlockIsLost() {
-        return missAnswerCount == links.length - 1 - Integer.bitCount(retiredSet.getAsInt()) ? maxAnsweredFileSize : 0;
+        int peerCount = membership.isMember(selfIndex) ? links.length - 1 : links.length;
+        return missAnswerCount == peerCount - Integer.bitCount(retiredSet.getAsInt()) ? maxAnsweredFileSize : 0;
     }
 
     void pollTimer(long nowNs) {

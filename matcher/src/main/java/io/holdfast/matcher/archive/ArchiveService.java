@@ -15,6 +15,7 @@ import io.holdfast.platform.ScrubCounters;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.ArchiveProgressDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
 import java.time.LocalDate;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,7 @@ public final class ArchiveService {
     private long openDayBytes;
     private int pendingReadCount;
 
+    /** A learner's {@code matcherIndex} is the number of matchers. Its files count in no majority. */
     public ArchiveService(
             ClusterConfig config,
             int matcherIndex,
@@ -92,6 +95,26 @@ public final class ArchiveService {
 
     public LinkHandler getPeerHandler() {
         return peers;
+    }
+
+    /** Returns a handler of ReadArchiveBlock for the links of learners. */
+    public LinkHandler createLearnerHandler() {
+        return new LinkHandler() {
+            @Override
+            public void onLinkOpened(Link link) {}
+
+            @Override
+            public void onLinkClosed(Link link, String reason) {}
+
+            // The learner's timeout covers a request that is not served.
+            @Override
+            public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
+                serveBlock(
+                        link,
+                        new ReadArchiveBlockDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()));
+                return true;
+            }
+        };
     }
 
     public ScrubCounters getCounters() {

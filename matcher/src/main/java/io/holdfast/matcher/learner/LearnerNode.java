@@ -17,6 +17,7 @@ import io.holdfast.matcher.EngineMetrics;
 import io.holdfast.matcher.LinkRouter;
 import io.holdfast.matcher.MatcherLinks;
 import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.log.MemberLinks;
 import io.holdfast.matcher.operator.LearnerOperatorService;
 import io.holdfast.matcher.repair.RecordExchange;
@@ -27,6 +28,7 @@ import io.holdfast.matcher.replica.LearnerChecksumGuard;
 import io.holdfast.matcher.replica.MetricSamplers;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Membership;
@@ -38,6 +40,7 @@ import io.holdfast.platform.link.LinkTransport;
 import io.holdfast.protocol.BookListener;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.ResultPageDecoder;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -59,6 +62,7 @@ public final class LearnerNode implements Agent {
     private final LearnerChecksumGuard checksumGuard;
     private final LearnerLog log;
     private final RecordExchange recordExchange;
+    private final ArchiveService archive;
     private final LinkTransport transport;
 
     /** Opens the data directory and binds the admin port. {@code replicaDecorator} lets a test observe the applied entries. */
@@ -105,15 +109,17 @@ public final class LearnerNode implements Agent {
                 binding::getRetiredSet,
                 /* stopsOnLoss= */ false,
                 environment::stopNode);
-        addMetrics();
+        archive = new ArchiveService(config, matcherCount, binding::getRetiredSet, environment, engine, replica);
+        addMetrics(environment.getClock());
 
         MatcherLinks services = new MatcherLinks();
         services.addService(recordExchange, RecordExchange.getMessageTypes());
+        services.addService(archive.getPeerHandler(), ResultPageDecoder.class);
         LinkRouter router = new LinkRouter(
                 config, ReplicatedLog.NO_NODE, new KnownGateways(GatewaySet.EMPTY), environment.getClock());
         router.setHandler(NodeId.Kind.MATCHER, new MemberLinks(() -> log, services));
-        LinkHandler operators =
-                new LearnerOperatorService(engine, log, transport, metrics::getNodeState, this::findNote, config);
+        LinkHandler operators = new LearnerOperatorService(
+                environment, engine, replica, archive, log, transport, metrics::getNodeState, this::findNote, config);
         router.setHandler(
                 NodeId.Kind.OPERATOR,
                 new OperatorGuard(
@@ -144,6 +150,10 @@ public final class LearnerNode implements Agent {
         return metrics;
     }
 
+    public LearnerLog getLog() {
+        return log;
+    }
+
     /** Returns the latest monotonic time as of which the state is complete and may be published, or {@link LearnerLog#NEVER}. */
     public long getCurrentAsOfNs() {
         return replica.isServing() ? log.getCurrentAsOfNs() : LearnerLog.NEVER;
@@ -159,13 +169,20 @@ public final class LearnerNode implements Agent {
         int workCount = transport.doWork(nowNs) + log.doWork(nowNs) + engine.doWork(nowNs);
         feeds.publishChanges(engine.getSessions(), getCurrentAsOfNs());
         recordExchange.doWork(nowNs);
+        archive.doWork(nowNs);
         metrics.setNodeState(getCurrentAsOfNs() > nowNs - MAX_STALENESS_NS ? NodeState.LEARNER : NodeState.RECOVERING);
         samplers.pollTimer(nowNs);
         transport.flushLinks();
         return workCount;
     }
 
-    private void addMetrics() {
+    private void addMetrics(Clock clock) {
+        long startNs = clock.getNanoTime();
+        samplers.addGauge(
+                "learner_lag_milliseconds",
+                "Time since this learner last had all that the leader had confirmed, or since its start.",
+                () -> TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - Math.max(startNs, getCurrentAsOfNs())));
+        samplers.addSampler(new ScrubMetrics(metrics, "archive", archive.getCounters())::updateMetrics);
         samplers.addSampler(new ScrubMetrics(metrics, "log", log.getScrubCounters())::updateMetrics);
         samplers.addGauge(
                 "learner_lag_entries",
@@ -184,6 +201,7 @@ public final class LearnerNode implements Agent {
                         replica.isDisputed() ? "its reports differ from the leader's" : null,
                         log.getDamage(),
                         recordExchange.getWaitReason(),
+                        archive.findNote(),
                         metrics.getNodeState() == NodeState.LEARNER || replica.isDisputed() ? null : staleness)
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining("; "));

@@ -3,7 +3,6 @@ package io.holdfast.matcher.operator;
 import io.holdfast.admin.OperatorReplies;
 import io.holdfast.consensus.storage.Snapshot;
 import io.holdfast.engine.Engine;
-import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Replica;
 import io.holdfast.platform.AlignedBuffer;
 import io.holdfast.platform.Disk;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +39,23 @@ final class BackupRequests {
     private final Map<Link, Long> minIndexesByLink = new LinkedHashMap<>();
     private final Engine engine;
     private final Replica replica;
-    private final LogProxy log;
+    private final SnapshotSource snapshots;
     private final Disk disk;
     private final Worker worker;
     private final AlignedBuffer chunkBuffer = new AlignedBuffer();
     private boolean isReading;
 
+    /** Calls {@link ReplicatedLog#leaseSnapshot} on the log's loop. */
+    interface SnapshotSource {
+        void leaseSnapshot(long minIndex, Consumer<Optional<Snapshot>> onLeased);
+    }
+
     private record Read(Link link, long commandId, long logIndex, int extentIndex, long position) {}
 
-    BackupRequests(Environment environment, Engine engine, Replica replica, LogProxy log) {
+    BackupRequests(Environment environment, Engine engine, Replica replica, SnapshotSource snapshots) {
         this.engine = engine;
         this.replica = replica;
-        this.log = log;
+        this.snapshots = snapshots;
         disk = environment.getDisk();
         worker = environment.createWorker("backup");
     }
@@ -79,9 +84,7 @@ final class BackupRequests {
             refuseRead(read, CommandOutcome.FORBIDDEN);
         } else {
             isReading = true;
-            log.executeQuery(
-                    replicatedLog -> replicatedLog.leaseSnapshot(minIndex),
-                    snapshot -> serveRead(read, snapshot.orElse(null)));
+            snapshots.leaseSnapshot(minIndex, snapshot -> serveRead(read, snapshot.orElse(null)));
         }
         return true;
     }

@@ -5,26 +5,42 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.learner.LearnerLog;
 import io.holdfast.engine.Engine;
+import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.replica.MessageChecker;
+import io.holdfast.matcher.replica.Replica;
+import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.LinkTransport;
+import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
+import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
+import io.holdfast.protocol.sbe.StartBackupDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Answers the few requests that operators send to a learner. */
+/** Answers the requests that operators send to a learner: for its status, a backup and its archive. */
 public final class LearnerOperatorService implements LinkHandler {
-    private final MessageChecker checker =
-            new MessageChecker().allowMessage(QueryNodeDecoder.class).allowMessage(SetMatcherAddressDecoder.class);
+    private final MessageChecker checker = new MessageChecker()
+            .allowMessage(QueryNodeDecoder.class)
+            .allowMessage(SetMatcherAddressDecoder.class)
+            .allowMessage(StartBackupDecoder.class)
+            .allowMessage(ReadBackupDecoder.class)
+            .allowMessage(ConfirmBackupDamageDecoder.class)
+            .allowMessage(ListClosedDaysDecoder.class)
+            .allowMessage(ReadArchiveBlockDecoder.class);
+    private final BackupRequests backupRequests;
+    private final ArchiveRequests archiveRequests;
     private final Engine engine;
     private final LearnerLog log;
     private final LinkTransport transport;
@@ -33,7 +49,10 @@ public final class LearnerOperatorService implements LinkHandler {
     private final ClusterConfig config;
 
     public LearnerOperatorService(
+            Environment environment,
             Engine engine,
+            Replica replica,
+            ArchiveService archive,
             LearnerLog log,
             LinkTransport transport,
             Supplier<NodeState> state,
@@ -45,31 +64,47 @@ public final class LearnerOperatorService implements LinkHandler {
         this.state = state;
         this.note = note;
         this.config = config;
+        backupRequests = new BackupRequests(
+                environment, engine, replica, (minIndex, onLeased) -> onLeased.accept(log.leaseSnapshot(minIndex)));
+        archiveRequests = new ArchiveRequests(archive);
     }
 
     @Override
     public void onLinkOpened(Link link) {}
 
     @Override
-    public void onLinkClosed(Link link, String reason) {}
+    public void onLinkClosed(Link link, String reason) {
+        backupRequests.endBackup(link);
+    }
 
     @Override
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
-        if (checker.checkMessage(buffer, offset, length) == QueryNodeDecoder.TEMPLATE_ID) {
-            sendStatus(link);
-        } else {
-            SetMatcherAddressDecoder request =
-                    new SetMatcherAddressDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-            OperatorReplies.sendResult(
-                    link,
-                    request.commandId(),
-                    NodeControl.setMatcherAddress(
-                            request,
-                            config.matchers().size(),
-                            (matcherIndex, address) ->
-                                    transport.changeAddress(NodeId.ofMatcher(matcherIndex), address)));
+        switch (checker.checkMessage(buffer, offset, length)) {
+            case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
+            case StartBackupDecoder.TEMPLATE_ID -> backupRequests.startBackup(link, buffer, offset);
+            case ReadBackupDecoder.TEMPLATE_ID -> {
+                return backupRequests.readBackup(link, buffer, offset);
+            }
+            case ConfirmBackupDamageDecoder.TEMPLATE_ID -> backupRequests.confirmDamage(link, buffer, offset);
+            case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
+            case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
+                return archiveRequests.readBlock(link, buffer, offset);
+            }
+            default -> setMatcherAddress(link, buffer, offset);
         }
         return true;
+    }
+
+    private void setMatcherAddress(Link link, DirectBuffer buffer, int offset) {
+        SetMatcherAddressDecoder request =
+                new SetMatcherAddressDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+        OperatorReplies.sendResult(
+                link,
+                request.commandId(),
+                NodeControl.setMatcherAddress(
+                        request,
+                        config.matchers().size(),
+                        (matcherIndex, address) -> transport.changeAddress(NodeId.ofMatcher(matcherIndex), address)));
     }
 
     private void sendStatus(Link link) {

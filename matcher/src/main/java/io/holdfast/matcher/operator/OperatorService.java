@@ -121,7 +121,12 @@ public final class OperatorService implements LinkHandler {
         staleListings = new Listings(engine, replica::hasState);
         archiveRequests = new ArchiveRequests(archive);
         status.addRecoveryCondition(archive::isFetchingDays);
-        backupRequests = new BackupRequests(environment, engine, replica, log);
+        backupRequests = new BackupRequests(
+                environment,
+                engine,
+                replica,
+                (minIndex, onLeased) ->
+                        log.executeQuery(replicatedLog -> replicatedLog.leaseSnapshot(minIndex), onLeased));
     }
 
     @Override

@@ -3,6 +3,9 @@ package io.holdfast.testbed.bench;
 import io.holdfast.config.FeedEntry;
 import io.holdfast.config.TlsSettings;
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.feed.FeedStatistics;
@@ -70,7 +73,7 @@ final class MarketDataScenario {
 
     private static void measureFaults(Bench bench, Figures figures) {
         TemporaryCluster cluster = bench.replaceCluster(2, TemporaryCluster::enableCancelOnDisconnect);
-        LoadOptions.Builder plan = addSubscribers(bench, bench.planLoadForFaults(4))
+        LoadOptions.Builder plan = addSubscribers(bench, bench.planLoadForFaults(6))
                 .setMisbehavior(BULK_CANCELS)
                 .setCheck(new CheckOptions(
                         CheckOptions.DEFAULT.responseTimeout(),
@@ -79,7 +82,9 @@ final class MarketDataScenario {
         bench.runLoad(figures, plan, steps -> {
             SubscriberFleet subscribers = steps.getLoad().getRun().getSubscribers();
             LocalCluster nodes = cluster.getNodes();
+            subscribers.pollMaxSilenceNs();
             LatencyWindow snapshotWindow = steps.timeWindow(() -> fetchSnapshot(nodes));
+            long snapshotSilenceNs = subscribers.pollMaxSilenceNs();
 
             NodeId leader = nodes.getClient().findLeader();
             subscribers.pollMaxSilenceNs();
@@ -88,25 +93,67 @@ final class MarketDataScenario {
             long leaderSilenceNs = subscribers.pollMaxSilenceNs();
             steps.runStep("learner_kill", () -> nodes.killNode(NodeId.ofLearner(0)));
             long learnerSilenceNs = subscribers.pollMaxSilenceNs();
-            steps.runStep("restart", cluster::startAll);
+            LatencyWindow restartWindow =
+                    steps.timeWindow(() -> steps.runStep("restart", Duration.ZERO, () -> startNodes(cluster)));
 
-            steps.runStep("close", () -> {
-                nodes.getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day");
-                nodes.killNode(NodeId.ofLearner(1));
-                cluster.startAll();
+            NodeId gateway = cluster.listGateways().getLast();
+            restartLearnerDuring(steps, cluster, "cancel_on_disconnect", NodeId.ofLearner(1), () -> {
+                if (cluster.listGateways().size() > 1) {
+                    steps.killGateway(gateway);
+                }
             });
+            String firm = nodes.getClusterFile().readBrokers().getFirst().firm();
+            restartLearnerDuring(
+                    steps,
+                    cluster,
+                    "mass_cancel",
+                    NodeId.ofLearner(0),
+                    () -> nodes.getClient().commitCommand(Requests.encodeCancelFirmOrders(firm), "the mass cancel"));
+            restartLearnerDuring(
+                    steps,
+                    cluster,
+                    "close",
+                    NodeId.ofLearner(1),
+                    () -> nodes.getClient().commitCommand(Requests.encodeCloseDay(), "the close of the day"));
             steps.addAnalysis((recording, _) -> {
                 double worstWaitMs =
                         killWindow.summarizeLatency(recording.sessions()).maxUs() / 1e3;
                 figures.addFigure(
                         "snapshot_s", (snapshotWindow.endNs() - snapshotWindow.startNs()) / 1e9, Target.atMost(3));
+                figures.addFigure("snapshot_silence_ms", snapshotSilenceNs / 1e6);
+                figures.addFigure(
+                        "snapshot_order_wait_ms",
+                        snapshotWindow.summarizeLatency(recording.sessions()).maxUs() / 1e3);
                 figures.addFigure("leader_kill_order_wait_ms", worstWaitMs);
                 figures.addFigure(
                         "leader_kill_silence_ms", leaderSilenceNs / 1e6, Target.atMost(Math.floor(worstWaitMs + 5)));
                 figures.addFigure("learner_kill_silence_ms", learnerSilenceNs / 1e6, Target.atMost(200));
+                figures.addFigure("restart_s", (restartWindow.endNs() - restartWindow.startNs()) / 1e9);
                 figures.addDiagnostic("snapshots", subscribers.getStatistics().snapshotCount());
             });
         });
+    }
+
+    /** Kills {@code learner} while the orders of {@code bulkCancel} are being removed, and waits until it serves again. */
+    private static void restartLearnerDuring(
+            Steps steps, TemporaryCluster cluster, String kind, NodeId learner, Runnable bulkCancel) {
+        steps.runStep(kind, () -> {
+            bulkCancel.run();
+            cluster.getNodes().killNode(learner);
+            startNodes(cluster);
+        });
+    }
+
+    /** The next fault must not take the last learner that has the subscribers' position. */
+    private static void startNodes(TemporaryCluster cluster) {
+        cluster.startAll();
+        OperatorClient client = cluster.getNodes().getClient();
+        if (!Polling.waitUntil(
+                () -> cluster.listLearners().stream().map(client::queryNode).allMatch(NodeStatus::isServing),
+                TemporaryCluster.RECOVERY_TIMEOUT)) {
+            throw new CommandException(
+                    "a learner has not caught up after " + TemporaryCluster.RECOVERY_TIMEOUT.toSeconds() + " s");
+        }
     }
 
     private static LoadOptions.Builder addSubscribers(Bench bench, LoadOptions.Builder plan) {

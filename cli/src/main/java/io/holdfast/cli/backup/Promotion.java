@@ -1,0 +1,227 @@
+package io.holdfast.cli.backup;
+
+import io.holdfast.cli.admin.NodeAdminCommands;
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.TextFiles;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.AuditSource;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.NodeStatus;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.SessionInfo;
+import io.holdfast.platform.FileDisk;
+import io.holdfast.platform.Membership;
+import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.records.LastReports;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.agrona.IoUtil;
+
+/** Makes the spare cluster from a learner's state: a backup, its restore and a forced recovery. See journal/decisions/standby.md. */
+final class Promotion {
+    static final NodeId RESTORED_MATCHER = NodeId.ofMatcher(0);
+
+    /** Above all that a session can have used in the lost entries, even with the reserved ranges of several takeovers. */
+    private static final long SKIPPED_SEQ_NUM_COUNT = 100_000_000;
+
+    private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Bounds the load of the state, and its download by the other matchers. */
+    private static final Duration STATE_TIMEOUT = Duration.ofHours(1);
+
+    private final ClusterFile standby;
+    private final OperatorClient client;
+    private final SpareNodes nodes;
+    private final Path dataDirectory;
+    private final Membership membership;
+
+    /** The matchers that hold no data but this promotion's. */
+    private final Set<NodeId> ownedMatchers = new LinkedHashSet<>();
+
+    /** {@code client} is that of the standby, and {@code dataDirectory} that of {@link #RESTORED_MATCHER}. */
+    Promotion(ClusterFile standby, OperatorClient client, SpareNodes nodes, Path dataDirectory) {
+        this.standby = standby;
+        this.client = client;
+        this.nodes = nodes;
+        this.dataDirectory = dataDirectory;
+        membership = new Membership(standby.config().matchers().size());
+    }
+
+    /** A gateway would serve brokers before their numbers are raised, or from the copy of a drill. */
+    void requireNoGateway() {
+        for (NodeId node : client.getStatus(OperatorClient.STATUS_TIMEOUT).listReachableNodes()) {
+            if (node.kind() == NodeId.Kind.GATEWAY) {
+                throw new CommandException(
+                        CommandException.REFUSED, "the spare " + node + " is running; stop it first");
+            }
+        }
+    }
+
+    /** Restores a backup of {@code learner}, which it keeps in {@code backupDirectory} meanwhile. */
+    void copyState(
+            ClusterConfig venue,
+            OperatorClient venueClient,
+            NodeId learner,
+            Path backupDirectory,
+            boolean isClusterLost) {
+        try (FileDisk disk = new FileDisk(dataDirectory)) {
+            BackupDirectory.requireEmpty(disk, dataDirectory);
+        }
+        IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ false);
+        try {
+            BackupManifest manifest = BackupCommands.takeBackup(
+                    venue, venueClient, learner, backupDirectory, UNLIMITED_BYTES_PER_SECOND, isClusterLost);
+            ownedMatchers.add(RESTORED_MATCHER);
+            BackupCommands.restoreBackup(backupDirectory, manifest, standby.config(), RESTORED_MATCHER, dataDirectory);
+        } finally {
+            IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ true);
+        }
+    }
+
+    /** Starts the matchers, and returns once a majority runs and the restored one has loaded its state. */
+    void startMatchers() {
+        startNodes(standby.config().listNodes(NodeId.Kind.MATCHER));
+        ClusterStatus status = Polling.pollUntil(
+                client::queryMatchers,
+                sample -> sample.listReachableNodes().size() == membership.memberCount(),
+                START_TIMEOUT);
+        if (membership.isQuorum(Membership.toSet(status.listReachableNodes()))) {
+            status = Polling.pollUntil(
+                    client::queryMatchers,
+                    sample -> {
+                        NodeStatus restored = sample.getNode(RESTORED_MATCHER);
+                        return restored.state() == null || restored.appliedIndex() > 0;
+                    },
+                    STATE_TIMEOUT);
+        }
+        if (status.getNode(RESTORED_MATCHER).appliedIndex() == 0
+                || !membership.isQuorum(Membership.toSet(status.listReachableNodes()))) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, "the spare matchers have not started: " + status.describeProblems());
+        }
+    }
+
+    /** Another matcher's state could win the election. It may be that of a drill, or the last copy of a promoted venue. */
+    void requireEmptyMatchers() {
+        for (NodeStatus matcher : client.queryMatchers().nodes()) {
+            if (isEmpty(matcher)) {
+                ownedMatchers.add(matcher.node());
+            } else if (matcher.state() != null && !matcher.node().equals(RESTORED_MATCHER)) {
+                throw new CommandException(
+                        CommandException.REFUSED,
+                        "the data directory of the spare " + matcher.node()
+                                + " is formatted or has data; expected an empty one");
+            }
+        }
+    }
+
+    /** A matcher that started during a drill would keep the drill's state. */
+    void requireReachableMatchers() {
+        if (ownedMatchers.size() < membership.memberCount()) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "not every spare matcher has started: "
+                            + client.queryMatchers().describeProblems());
+        }
+    }
+
+    /** It precedes {@link #recordLoss}, whose cancel-on-disconnect adds reports. */
+    void writeLastReports(Path file) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        LastReports.writeRows(
+                new AuditSource(client, client.queryNode(RESTORED_MATCHER)),
+                new PrintStream(bytes, true, StandardCharsets.UTF_8));
+        TextFiles.writeText(file, bytes.toString(StandardCharsets.UTF_8), TextFiles.Access.OWNER);
+    }
+
+    /** Returns the note of the leader, which has suspended trading and raised the IDs. */
+    String recordLoss() {
+        if (ClusterStatus.waitForElection(client::queryMatchers).findLeader().isEmpty()) {
+            NodeAdminCommands.ForceRecovery.recoverCluster(standby, client, STATE_TIMEOUT);
+        }
+        NodeStatus leader = Polling.pollUntil(client::queryLeader, NodeStatus::hasSuspensionNote, START_TIMEOUT);
+        if (!leader.hasSuspensionNote()) {
+            throw new CommandException("the spare cluster's leader " + leader.node() + " has recorded no loss");
+        }
+        return Objects.requireNonNull(leader.note());
+    }
+
+    /** A broker that logs on without 141=Y must not get a number that a lost message had. Returns the number of sessions. */
+    int raiseSequenceNumbers() {
+        List<SessionInfo> sessions = client.listSessions();
+        client.commitCommands(sessions.stream()
+                        .map(session -> Requests.encodeSetSequenceNumbers(
+                                session.sessionId(),
+                                session.nextInboundSeqNum(),
+                                session.nextOutboundSeqNum() + SKIPPED_SEQ_NUM_COUNT))
+                        .toList())
+                .forEach(outcome -> OperatorClient.checkOutcome(outcome, "raising a session's MsgSeqNum"));
+        return sessions.size();
+    }
+
+    /** Returns once every gateway that the venue has not retired accepts Logons. */
+    void startGateways(ClusterConfig venue) {
+        List<NodeId> gateways = venue.listNodes(NodeId.Kind.GATEWAY);
+        startNodes(gateways);
+        startNodes(standby.config().listNodes(NodeId.Kind.LEARNER));
+        Predicate<ClusterStatus> isReady =
+                sample -> gateways.stream().map(sample::getNode).allMatch(NodeStatus::acceptsLogons);
+        ClusterStatus status =
+                Polling.pollUntil(() -> client.getStatus(OperatorClient.STATUS_TIMEOUT), isReady, START_TIMEOUT);
+        if (!isReady.test(status)) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the standby is promoted, but not every gateway serves: " + status.describeProblems());
+        }
+    }
+
+    /** A drill must prove every spare matcher, although a majority would do. */
+    void requireServingMatchers() {
+        ClusterStatus status = Polling.pollUntil(
+                client::queryMatchers,
+                sample -> sample.isEveryNodeServing()
+                        || sample.listReachableNodes().size() < membership.memberCount(),
+                STATE_TIMEOUT);
+        if (!status.isEveryNodeServing()) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, "not every spare matcher serves: " + status.describeProblems());
+        }
+    }
+
+    void wipeMatchers() {
+        if (!ownedMatchers.isEmpty()) {
+            client.queryMatchers().nodes().stream()
+                    .filter(Promotion::isEmpty)
+                    .forEach(matcher -> ownedMatchers.add(matcher.node()));
+            ownedMatchers.forEach(nodes::wipeNode);
+        }
+    }
+
+    private static boolean isEmpty(NodeStatus matcher) {
+        return matcher.state() == NodeState.RECOVERING && matcher.durableIndex() == 0;
+    }
+
+    /** One dead spare host must not keep the others from serving. */
+    private void startNodes(List<NodeId> nodeIds) {
+        nodeIds.parallelStream().forEach(node -> {
+            try {
+                nodes.startNode(node);
+            } catch (CommandException e) {
+                System.err.println("holdfast: " + node + " has not started: " + e.getMessage());
+            }
+        });
+    }
+}
