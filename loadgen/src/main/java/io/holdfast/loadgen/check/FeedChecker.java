@@ -52,25 +52,38 @@ final class FeedChecker {
         Map<String, NavigableMap<Long, TradeTotal>> totalsBySymbol = sumReportedTrades();
         for (SubscriberRecord subscriber : feeds.subscribers()) {
             subscriber
-                    .getProblems()
-                    .forEach(problem -> findings.addViolation(
-                            ViolationKind.FEED_INCONSISTENT, () -> subscriber.getName() + ": " + problem));
-            subscriber
                     .getTradeDigests()
                     .forEach(digest -> checkTrades(
                             subscriber,
                             digest,
                             totalsBySymbol.getOrDefault(digest.getSymbol(), Collections.emptyNavigableMap())));
+        }
+        if (areAllSettled()) {
+            checkOrders();
+        }
+        return compareSubscribers();
+    }
+
+    /** Makes the checks that need no reports. */
+    Findings compareSubscribers() {
+        for (SubscriberRecord subscriber : feeds.subscribers()) {
+            subscriber
+                    .getProblems()
+                    .forEach(problem -> findings.addViolation(
+                            ViolationKind.FEED_INCONSISTENT, () -> subscriber.getName() + ": " + problem));
             if (!subscriber.isSettled()) {
                 findings.addViolation(ViolationKind.FEED_TIMED_OUT, subscriber::getName);
             }
         }
         compareChecksums();
-        if (feeds.subscribers().stream().allMatch(SubscriberRecord::isSettled)) {
-            checkOrders();
+        if (areAllSettled()) {
             checkLevels();
         }
         return findings;
+    }
+
+    private boolean areAllSettled() {
+        return feeds.subscribers().stream().allMatch(SubscriberRecord::isSettled);
     }
 
     private Map<String, NavigableMap<Long, TradeTotal>> sumReportedTrades() {

@@ -48,6 +48,14 @@ public final class HistoryChecker {
         return new HistoryChecker(recordings, options).checkAll(feeds);
     }
 
+    /** Returns examples of the violations that {@code feeds} show without any broker's reports. */
+    public static List<Violation> checkFeedsAlone(FeedRecording feeds) {
+        return new FeedChecker(List.of(), feeds)
+                .compareSubscribers()
+                .toResult(/* allSessionsRecorded= */ false)
+                .examples();
+    }
+
     private CheckResult checkAll(@Nullable FeedRecording feeds) {
         boolean allSessionsRecorded =
                 countDistinctSessions() >= recordings.getFirst().venueSessionCount();

@@ -125,6 +125,15 @@ class BenchTest {
     }
 
     @Test
+    void measuresTheFeedsWithoutGateways(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench feed-rate --warm-up 1 --duration 1", directory);
+
+        assertThat(run.output())
+                .contains("steady.entry_to_subscriber_p99_ms ", "snapshot.duration_s ")
+                .doesNotContain("FEED", "the feed has");
+    }
+
+    @Test
     void placesMoreOrdersThanOneWindowWithoutGateways(@TempDir Path directory) {
         CommandRun run =
                 SmallVenue.runCommand("bench matcher-rate --duration 0.1 --warm-up 0.1 --resting 100000", directory);

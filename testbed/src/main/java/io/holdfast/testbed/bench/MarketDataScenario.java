@@ -55,20 +55,20 @@ final class MarketDataScenario {
         Measurement measurement =
                 bench.measureLoad(figures, addSubscribers(bench, bench.planLoad(bench.options.duration)), steps -> {
                     steps.waitUntilLoadEnds();
-                    steps.addAnalysis((_, _) -> {
-                        FeedStatistics statistics =
-                                steps.getLoad().getRun().getSubscribers().getStatistics();
-                        figures.addDiagnostic("messages", (double) statistics.messageCount());
-                        figures.addDiagnostic("fix_entries", (double) statistics.fixEntryCount());
-                        figures.addFigure("disconnects", statistics.disconnectCount(), Target.atMost(0));
-                        figures.addFigure("entry_to_subscriber_p50_ms", statistics.latencyP50Ns() / 1e6);
-                        figures.addFigure(
-                                "entry_to_subscriber_p99_ms", statistics.latencyP99Ns() / 1e6, Target.atMost(2));
-                    });
+                    steps.addAnalysis((_, _) -> addFeedFigures(
+                            figures, steps.getLoad().getRun().getSubscribers().getStatistics()));
                 });
         long p99Us = measurement.result().latency().p99Us();
         figures.addFigure("order_p99_ms", p99Us / 1e3);
         figures.addFigure("order_p99_cost_percent", 100 * (p99Us / baselineP99Us - 1), Target.atMost(5));
+    }
+
+    static void addFeedFigures(Figures figures, FeedStatistics statistics) {
+        figures.addDiagnostic("messages", (double) statistics.messageCount());
+        figures.addDiagnostic("fix_entries", (double) statistics.fixEntryCount());
+        figures.addFigure("disconnects", statistics.disconnectCount(), Target.atMost(0));
+        figures.addFigure("entry_to_subscriber_p50_ms", statistics.latencyP50Ns() / 1e6);
+        figures.addFigure("entry_to_subscriber_p99_ms", statistics.latencyP99Ns() / 1e6, Target.atMost(2));
     }
 
     private static void measureFaults(Bench bench, Figures figures) {
@@ -157,15 +157,19 @@ final class MarketDataScenario {
     }
 
     private static LoadOptions.Builder addSubscribers(Bench bench, LoadOptions.Builder plan) {
-        return plan.setFeeds(new FeedOptions(
-                bench.getCluster().getNodes().getClusterFile().readFeeds(),
+        return plan.setFeeds(planSubscribers(bench.getCluster().getNodes()));
+    }
+
+    static FeedOptions planSubscribers(LocalCluster nodes) {
+        return new FeedOptions(
+                nodes.getClusterFile().readFeeds(),
                 BINARY_SUBSCRIBER_COUNT,
                 FIX_SUBSCRIBER_COUNT,
                 FIX_DEPTH,
-                FIX_SYMBOL_COUNT));
+                FIX_SYMBOL_COUNT);
     }
 
-    private static void fetchSnapshot(LocalCluster nodes) {
+    static void fetchSnapshot(LocalCluster nodes) {
         TlsSettings tls = nodes.getConfig().fixTls();
         try (EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING)) {
             FeedClient client = new FeedClient(

@@ -52,6 +52,7 @@ enum Scenario {
     ARCHIVE(RecordScenarios::runArchive),
     VENUE_DROP_COPY(RecordScenarios::runVenueDropCopy),
     MARKET_DATA(MarketDataScenario::runMarketData),
+    FEED_RATE(FeedRateScenario::runFeedRate),
     FOK_FLOOD(Flood.FOK_ORDERS),
     MASS_STATUS_FLOOD(Flood.MASS_STATUS),
     ORDER_FLOOD(Flood.NEW_ORDERS),
@@ -108,7 +109,8 @@ enum Scenario {
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA
                 && this != SITE_LOSS
-                && this != OVERLOAD;
+                && this != OVERLOAD
+                && this != FEED_RATE;
     }
 
     boolean needsFaultFiles() {

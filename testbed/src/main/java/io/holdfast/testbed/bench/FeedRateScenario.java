@@ -1,0 +1,135 @@
+package io.holdfast.testbed.bench;
+
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
+import io.holdfast.loadgen.feed.SubscriberFleet;
+import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.warmup.WarmUpThread;
+import io.holdfast.platform.NodeId;
+import io.holdfast.testbed.TemporaryCluster;
+import io.holdfast.testbed.driver.MatcherLoad;
+import io.holdfast.testbed.driver.PhaseResult;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Measures the feeds at a rate that one machine carries only without gateways and FIX. See journal/measurements/market-data.md. */
+final class FeedRateScenario {
+    private static final NodeId FIRST_LEARNER = NodeId.ofLearner(0);
+    private static final Duration FAULT_PHASE_TIME = Duration.ofSeconds(2);
+    private static final Duration SNAPSHOT_PHASE_TIME = Duration.ofSeconds(4);
+    private static final Duration FAULT_DELAY = Duration.ofMillis(500);
+
+    private final BenchOptions options;
+    private final TemporaryCluster cluster;
+    private final LocalCluster nodes;
+    private final MatcherLoad load;
+
+    private FeedRateScenario(BenchOptions options, TemporaryCluster cluster, MatcherLoad load) {
+        this.options = options;
+        this.cluster = cluster;
+        this.load = load;
+        nodes = cluster.getNodes();
+    }
+
+    static void runFeedRate(Bench bench, Figures figures) {
+        bench.removeCluster();
+        BenchOptions options = bench.options;
+        try (TemporaryCluster cluster =
+                options.testbed.createCluster(options.formatSettings(), /* learnerCount= */ 2)) {
+            cluster.startMatchers();
+            try (MatcherLoad load = MatcherRateScenario.startLoad(cluster, options)) {
+                new FeedRateScenario(options, cluster, load).measureFeeds(figures);
+            } finally {
+                options.testbed.saveLogs(cluster, figures.getPrefix() + "/");
+            }
+        }
+    }
+
+    private void measureFeeds(Figures figures) {
+        load.placeRestingOrders(options.testbed.getRestingOrderCount(), TemporaryCluster.RECOVERY_TIMEOUT);
+        cluster.listMatchers().forEach(cluster::waitUntilCaughtUp);
+        load.runPhase(options.testbed.getRate(), options.warmUp);
+        measureOrders(figures.createGroup("without_learners"));
+
+        startLearner(FIRST_LEARNER);
+        measureSteadyFeeds(figures.createGroup("steady"));
+        startLearner(NodeId.ofLearner(1));
+        measureFaults(figures.createGroup("faults"));
+    }
+
+    private void measureSteadyFeeds(Figures figures) {
+        try (RunningSubscribers subscribers =
+                new RunningSubscribers(cluster, MarketDataScenario.planSubscribers(nodes))) {
+            subscribers.waitUntilSubscribed();
+            load.runPhase(options.testbed.getRate(), options.warmUp);
+            subscribers.startTiming();
+            measureOrders(figures);
+            subscribers.finishRun(figures, countOpenOrders());
+            MarketDataScenario.addFeedFigures(figures, subscribers.getFleet().getStatistics());
+        }
+    }
+
+    private void measureOrders(Figures figures) {
+        PhaseResult result = load.runPhase(options.testbed.getRate(), options.duration);
+        if (result.isOverloaded()) {
+            figures.markInvalid("the matchers are overloaded");
+        }
+        figures.addFigure("order_p50_ms", result.getLatencyMs(50));
+        figures.addFigure("order_p99_ms", result.getLatencyMs(99));
+    }
+
+    private void measureFaults(Figures figures) {
+        try (RunningSubscribers subscribers =
+                new RunningSubscribers(cluster, MarketDataScenario.planSubscribers(nodes))) {
+            subscribers.waitUntilSubscribed();
+            load.runPhase(options.testbed.getRate(), FAULT_PHASE_TIME);
+            subscribers.startTiming();
+            SubscriberFleet fleet = subscribers.getFleet();
+            measureFault(figures.createGroup("no_fault"), fleet, FAULT_PHASE_TIME, () -> {});
+            Figures snapshot = figures.createGroup("snapshot");
+            measureFault(snapshot, fleet, SNAPSHOT_PHASE_TIME, () -> {
+                long startNs = System.nanoTime();
+                MarketDataScenario.fetchSnapshot(nodes);
+                snapshot.addFigure("duration_s", (System.nanoTime() - startNs) / 1e9, Target.atMost(3));
+            });
+            NodeId leader = nodes.getClient().findLeader();
+            measureFault(figures.createGroup("leader_kill"), fleet, FAULT_PHASE_TIME, () -> nodes.killNode(leader));
+            measureFault(
+                    figures.createGroup("learner_kill"), fleet, FAULT_PHASE_TIME, () -> nodes.killNode(FIRST_LEARNER));
+            subscribers.finishRun(figures, countOpenOrders());
+            figures.addDiagnostic("snapshots", fleet.getStatistics().snapshotCount());
+        }
+    }
+
+    private void measureFault(Figures figures, SubscriberFleet fleet, Duration duration, Runnable fault) {
+        CompletableFuture<PhaseResult> phase =
+                CompletableFuture.supplyAsync(() -> load.runPhase(options.testbed.getRate(), duration));
+        Polling.sleepFor(FAULT_DELAY);
+        fleet.pollMaxSilenceNs();
+        fault.run();
+        PhaseResult result = phase.join();
+        if (result.isOverloaded()) {
+            figures.markInvalid("the matchers are overloaded");
+        }
+        figures.addFigure("order_wait_ms", result.getLatencyMs(100));
+        figures.addFigure("silence_ms", fleet.pollMaxSilenceNs() / 1e6);
+    }
+
+    /** Under load its warm-up would last into the measurement. */
+    private void startLearner(NodeId learner) {
+        cluster.startNode(learner);
+        if (!Polling.waitUntil(
+                () -> nodes.getClient().queryNode(learner).isServing()
+                        && !WarmUpThread.isMatcherWarmingUp(nodes.getConfig(), cluster.readLog(learner)),
+                TemporaryCluster.RECOVERY_TIMEOUT)) {
+            throw new CommandException(
+                    learner + " has not caught up after " + TemporaryCluster.RECOVERY_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    /** The last fills can still be on their way when the last response arrives. */
+    private long countOpenOrders() {
+        Polling.sleepFor(FAULT_DELAY);
+        return load.countOpenOrders();
+    }
+}
