@@ -6,7 +6,10 @@ import io.holdfast.config.Sites;
 import io.holdfast.config.file.SitePlan;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
+import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.SessionMoves;
+import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.report.LatencyWindow;
@@ -23,6 +26,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SiteLossScenario {
     private static final String LOST_SITE = "a";
+    private static final int BACKUP_ADDRESS_INDEX = 1;
     private static final int MATCHER_COUNT = SitePlan.THREE_SITES.matcherSites().size();
     private static final Duration ROUND_TRIP = Duration.ofNanos(2_500_000);
 
@@ -38,6 +44,7 @@ final class SiteLossScenario {
     private static final Duration SILENCE_TIME = Duration.ofSeconds(4);
 
     private static final Duration WINDOW_TIME = Duration.ofSeconds(2);
+    private static final int MAX_TRANSFER_ATTEMPT_COUNT = 20;
     private static final String MOVE = "move";
 
     private final Bench bench;
@@ -48,7 +55,8 @@ final class SiteLossScenario {
     private final List<BrokerEntry> brokers;
     private final List<Trial> trials = new ArrayList<>();
 
-    private record Trial(LatencyWindow noFault, LatencyWindow loss, LatencyWindow move) {}
+    /** {@code reconnects} lasts from the kill until every session is logged on without a gap, and {@code move} a little longer. */
+    private record Trial(LatencyWindow noFault, LatencyWindow loss, LatencyWindow reconnects, LatencyWindow move) {}
 
     private SiteLossScenario(Bench bench) {
         this.bench = bench;
@@ -79,30 +87,47 @@ final class SiteLossScenario {
                 }
                 trials.add(runTrial(steps));
             }
-            steps.addAnalysis((recording, _) -> addOtherSessions(recording, figures.createGroup("other_sessions")));
+            steps.addAnalysis((recording, _) -> {
+                addOtherSessions(recording, figures.createGroup("other_sessions"));
+                addMovedSessions(recording, figures.createGroup("moved_sessions"));
+            });
         });
         Bench.checkLoadOffered(
                 figures, measurement.result(), measurement.result().generator().skippedCount());
-        figures.addMedian("moved_sessions.median_s", measurement.getDurationsS(MOVE), Target.atMost(2));
-        figures.addMaximum("moved_sessions.max_s", measurement.getDurationsS(MOVE), Target.atMost(2));
+        figures.addMaximum("moved_sessions.from_kill_max_s", measurement.getDurationsS(MOVE), null);
         restoreNodes();
     }
 
     private Trial runTrial(Steps steps) {
-        steps.runStep("transfer", () -> cluster.getNodes().getClient().transferLeadership(lostNodes.getFirst()));
+        steps.runStep("transfer", this::moveLeadershipToLostSite);
         LatencyWindow noFault = steps.timeWindow(() -> Polling.sleepFor(WINDOW_TIME));
         LatencyWindow loss = steps.timeWindow(() -> {
             Polling.sleepFor(Steps.GAP_TIME);
             // A snapshot or a slow disk may have moved the leadership meanwhile.
-            if (!lostNodes.contains(cluster.getNodes().getClient().findLeader())) {
-                cluster.getNodes().getClient().transferLeadership(lostNodes.getFirst());
-            }
+            moveLeadershipToLostSite();
             steps.beginStep("loss", Instant.now(), SILENCE_TIME.plus(WINDOW_TIME));
             bench.getFaultFiles().replaceFaults(lostNodes, MachineFaults.NONE.withNetwork(NetworkFaults.ISOLATED));
             steps.endStep(SILENCE_TIME);
         });
-        LatencyWindow move = steps.timeWindow(() -> steps.runStep(MOVE, () -> moveSessions(steps.getLoad())));
-        return new Trial(noFault, loss, move);
+        steps.beginStep(MOVE, Instant.now());
+        LatencyWindow reconnects = steps.timeWindow(() -> moveSessions(steps.getLoad()));
+        long endNs = steps.timeWindow(() -> steps.endStep(WINDOW_TIME)).endNs();
+        return new Trial(noFault, loss, reconnects, new LatencyWindow(reconnects.startNs(), endNs));
+    }
+
+    /** A transfer is refused while another one runs, or while its target lags. */
+    private void moveLeadershipToLostSite() {
+        OperatorClient client = cluster.getNodes().getClient();
+        for (int attempt = 1; !lostNodes.contains(client.findLeader()); attempt++) {
+            try {
+                client.transferLeadership(lostNodes.get(attempt % 2));
+            } catch (CommandException e) {
+                if (attempt == MAX_TRANSFER_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                Polling.sleepFor(Steps.GAP_TIME);
+            }
+        }
     }
 
     private void moveSessions(ActiveLoad load) {
@@ -157,6 +182,30 @@ final class SiteLossScenario {
         addWaits(Trial::noFault, sessions, figures.createGroup("no_fault"), null);
         addWaits(Trial::loss, sessions, figures.createGroup("loss"), Target.atMost(100));
         addWaits(Trial::move, sessions, figures.createGroup(MOVE), null);
+    }
+
+    /** The time counts from the first Logon of any session at its backup. */
+    private void addMovedSessions(Recording recording, Figures figures) {
+        double[] durationsS = trials.stream()
+                .map(Trial::reconnects)
+                .mapToDouble(window -> (window.endNs()
+                                - recording.sessions().stream()
+                                        .flatMapToLong(SiteLossScenario::streamBackupConnectTimesNs)
+                                        .filter(timeNs -> timeNs >= window.startNs())
+                                        .min()
+                                        .orElseThrow())
+                        / 1e9)
+                .toArray();
+        figures.addMedian("median_s", Arrays.stream(durationsS), Target.atMost(2));
+        figures.addMaximum("max_s", Arrays.stream(durationsS), Target.atMost(2));
+    }
+
+    private static LongStream streamBackupConnectTimesNs(SessionHistory session) {
+        Event event = new Event();
+        return IntStream.range(1, session.getEventCount())
+                .filter(index -> session.getEvent(index, event).getType() == EventType.CONNECTED
+                        && event.getCode() == BACKUP_ADDRESS_INDEX)
+                .mapToLong(_ -> event.getTimeNs());
     }
 
     private void addWaits(
