@@ -5,6 +5,7 @@ import io.holdfast.engine.archive.ArchivedSessions;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockEncoder;
 import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.SealedDay;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,6 +31,11 @@ public final class ArchiveQueries {
     public boolean isReclaimed(int dayNumber) {
         return getDays().getSealedDay(dayNumber).range().start()
                 < stateSource.get().store.getSegments().getReclaimPosition();
+    }
+
+    /** Returns the expected size of the file of a closed day, or of the open day so far. */
+    public long estimateFileBytes(int dayNumber) {
+        return stateSource.get().store.getSizes().estimateArchiveBytes(getDays().getStoreRange(dayNumber));
     }
 
     /** See {@link DayCloser#getNextCloseTimeNs}. */
@@ -64,6 +70,13 @@ public final class ArchiveQueries {
         } else {
             onEncoded.accept(Optional.empty());
         }
+    }
+
+    /** Returns 0 for a day that is not sealed. */
+    public int countBlocks(DayId day) {
+        return day.dayNumber() < getDays().getSealedCount()
+                ? encoder.countBlocks(getDays().getSealedDay(day.dayNumber()))
+                : 0;
     }
 
     /** {@code onEncoded} gets nothing if this replica cannot compute the block now. */

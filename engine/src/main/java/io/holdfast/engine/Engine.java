@@ -36,13 +36,13 @@ public final class Engine implements Agent {
         }
         this.environment = environment;
         this.lifecycle = new StateLifecycle(environment, config, listener, allocator, environment::createWorker);
-        this.reader = new ReportReader(environment, lifecycle.getReadWorkers(), config);
+        this.reader = new ReportReader(environment, lifecycle.getReadWorkers(), lifecycle::getState, config);
         this.sessions = new SessionQueries(lifecycle::getState);
         this.venue = new VenueQueries(lifecycle::getState);
         this.reports = new ReportQueries(lifecycle::getState, reader, environment.getClock());
         this.archive = new ArchiveQueries(
                 lifecycle::getState,
-                new BlockEncoder(environment.getDisk(), config.store(), environment.createWorker("archive-encoder")));
+                new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()));
     }
 
     public SessionQueries getSessions() {

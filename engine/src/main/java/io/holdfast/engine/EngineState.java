@@ -8,6 +8,7 @@ import io.holdfast.engine.session.DayReclaimer;
 import io.holdfast.engine.session.DropCopyScopes;
 import io.holdfast.engine.session.FencedEpochs;
 import io.holdfast.engine.session.HeldRequestTable;
+import io.holdfast.engine.session.IndexEvictor;
 import io.holdfast.engine.session.LogonApplier;
 import io.holdfast.engine.session.MovingSessions;
 import io.holdfast.engine.session.OrderRateStates;
@@ -115,9 +116,11 @@ final class EngineState {
         this.logons = new LogonApplier(directory, sessions, numbering, movingSessions, listener);
         this.purger = new ReportPurger(memory, directory, sessions, streams, store.getSegments());
         store.setPurgedRecords(purger);
+        store.setHistoryForked(matching.getControls()::hasSkippedIds);
         this.dropCopyScopes = new DropCopyScopes(memory, directory, sessions, streams);
         this.orderRates = new OrderRateStates(memory, directory);
         this.reclaimer = new DayReclaimer(memory, directory, sessions, streams, runs, store.getSegments());
+        streams.setEvictor(new IndexEvictor(streams, sessions, reclaimer.getRetention(), store));
         this.archivedSessions = new ArchivedSessions(memory, directory);
         this.closedDays = new ClosedDays(memory, store.getSegments(), archivedSessions, dayStartPosition -> {
             runs.storeLastRuns(directory.getSessionCount(), dayStartPosition);

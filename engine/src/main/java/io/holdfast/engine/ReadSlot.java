@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.SequenceRuns;
 import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.engine.store.MessageBatch;
@@ -17,6 +18,7 @@ import io.holdfast.protocol.sbe.ResendItemEncoder;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -27,7 +29,11 @@ final class ReadSlot implements Worker.Task {
     private static final int MAX_ITEM_LENGTH =
             2 * LENGTH_PREFIX_SIZE + HEADER_LENGTH + ResendItemEncoder.BLOCK_LENGTH + Messages.MAX_REQUEST_LENGTH;
 
+    private record Resend(long fetchId, int sessionId, int sessionEpoch, long fromSeqNum, long toSeqNum) {}
+
     private final MessageBatch messages;
+    private final LeafCache leaves = new LeafCache();
+    private final Predicate<EngineState> isCurrentState;
     private final Worker worker;
     private final Consumer<Runnable> delayResponse;
     private final LongConsumer onBlockedByLocalDisk;
@@ -55,11 +61,13 @@ final class ReadSlot implements Worker.Task {
     ReadSlot(
             MessageBatch messages,
             int maxMessageCount,
+            Predicate<EngineState> isCurrentState,
             Worker worker,
             Consumer<Runnable> delayResponse,
             LongConsumer onBlockedByLocalDisk) {
         this.onBlockedByLocalDisk = onBlockedByLocalDisk;
         this.messages = messages;
+        this.isCurrentState = isCurrentState;
         this.worker = worker;
         this.delayResponse = delayResponse;
         this.seqNums = new long[maxMessageCount];
@@ -89,15 +97,47 @@ final class ReadSlot implements Worker.Task {
     }
 
     void startReportRead(EngineState state, int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
+        leaves.clear();
+        readReports(state, sessionId, fromIndex, consumer, onDone);
+    }
+
+    void startResend(EngineState state, FetchResendDecoder request, MessageConsumer consumer) {
+        leaves.clear();
+        readResend(
+                state,
+                new Resend(
+                        request.fetchId(),
+                        request.sessionId(),
+                        request.sessionEpoch(),
+                        request.fromSeqNum(),
+                        request.toSeqNum()),
+                consumer);
+    }
+
+    /**
+     * Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail} or of
+     * {@link TrailAmendments#listLocators}. An item whose number is unsent so far has seqNum 0.
+     */
+    void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
+        leaves.clear();
+        readTrail(state, sessionId, cursor, consumer);
+    }
+
+    private void readReports(
+            EngineState state, int sessionId, long fromIndex, ReportConsumer consumer, Runnable onDone) {
         messages.clear();
         if (state.directory.hasSession(sessionId) && fromIndex >= state.streams.getFirstReportIndex(sessionId)) {
             long count = Math.min(seqNums.length, state.streams.getLastReportIndex(sessionId) - fromIndex + 1);
             for (int i = 0; i < count; i++) {
                 if (!state.streams.isPurged(sessionId, fromIndex + i)) {
                     reportIndexes[messages.getMessageCount()] = fromIndex + i;
-                    messages.addMessage(state.store, state.streams.getLocator(sessionId, fromIndex + i));
+                    addMessage(state, leaves.findLocator(state.streams, sessionId, fromIndex + i));
                 }
             }
+        }
+        if (leaves.hasMissingLeaves()) {
+            readLeaves(state, () -> readReports(state, sessionId, fromIndex, consumer, onDone), onDone);
+            return;
         }
         onLoaded = () -> {
             if (!deferIfDamaged(state, onDone)) {
@@ -109,25 +149,29 @@ final class ReadSlot implements Worker.Task {
         worker.submit(this);
     }
 
-    void startResend(EngineState state, FetchResendDecoder request, MessageConsumer consumer) {
+    private void readResend(EngineState state, Resend request, MessageConsumer consumer) {
         long fetchId = request.fetchId();
         int sessionId = request.sessionId();
         long fromSeqNum = request.fromSeqNum();
         FetchStatus status = getResendStatus(state, request);
         clearItems();
         long nextSeqNum = status == FetchStatus.OK ? resolveResend(state, request) : fromSeqNum;
-        startBatchRead(state, fetchId, sessionId, status, fromSeqNum, nextSeqNum, consumer);
+        startBatchRead(
+                state,
+                fetchId,
+                sessionId,
+                status,
+                fromSeqNum,
+                nextSeqNum,
+                consumer,
+                () -> readResend(state, request, consumer));
     }
 
-    /**
-     * Answers with a ResendBatch whose nextSeqNum is the next cursor of {@link SequenceRuns#resolveTrail} or of
-     * {@link TrailAmendments#listLocators}. An item whose number is unsent so far has seqNum 0.
-     */
-    void startTrailRead(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
+    private void readTrail(EngineState state, int sessionId, long cursor, MessageConsumer consumer) {
         clearItems();
         // A batch that is cut short continues at a MsgSeqNum, which is no cursor. So every item must fit.
         int maxItemCount = Math.min(seqNums.length, ReportReader.MAX_PAGE_LENGTH / MAX_ITEM_LENGTH);
-        SequenceRuns.ItemHandler handler = createItemHandler(state);
+        SequenceRuns.ItemHandler handler = createItemHandler(state, sessionId);
         long nextCursor;
         if (cursor >= TrailAmendments.FIRST_CURSOR) {
             // One item is reserved for the current epoch.
@@ -158,7 +202,15 @@ final class ReadSlot implements Worker.Task {
                                 followingCount);
                     });
         }
-        startBatchRead(state, 0, sessionId, FetchStatus.OK, cursor, nextCursor, consumer);
+        startBatchRead(
+                state,
+                0,
+                sessionId,
+                FetchStatus.OK,
+                cursor,
+                nextCursor,
+                consumer,
+                () -> readTrail(state, sessionId, cursor, consumer));
     }
 
     private void startBatchRead(
@@ -168,15 +220,46 @@ final class ReadSlot implements Worker.Task {
             FetchStatus status,
             long fromSeqNum,
             long nextSeqNum,
-            MessageConsumer consumer) {
+            MessageConsumer consumer,
+            Runnable repeatRead) {
         Runnable sendNotYet = () ->
                 consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, FetchStatus.NOT_YET, fromSeqNum, 0));
+        if (leaves.hasMissingLeaves()) {
+            readLeaves(state, repeatRead, sendNotYet);
+            return;
+        }
         onLoaded = () -> {
             if (!deferIfDamaged(state, sendNotYet)) {
                 consumer.onMessage(reply, 0, encodeResendBatch(fetchId, sessionId, status, nextSeqNum, itemCount));
                 onLoaded = null;
             }
         };
+        loadMessages();
+    }
+
+    /** The state may change meanwhile, so {@code repeatRead} starts from the request again. After {@code respond} the caller retries. */
+    private void readLeaves(EngineState state, Runnable repeatRead, Runnable respond) {
+        leaves.requestMissingLeaves(state.store, messages);
+        onLoaded = () -> {
+            if (!isCurrentState.test(state)) {
+                delayResponse.accept(respond);
+                onLoaded = null;
+            } else if (!deferIfDamaged(state, respond)) {
+                leaves.addLeaves(messages);
+                repeatRead.run();
+            }
+        };
+        loadMessages();
+    }
+
+    /** A read that lacks a leaf is repeated, and adds no more messages. */
+    private void addMessage(EngineState state, long locator) {
+        if (!leaves.hasMissingLeaves()) {
+            messages.addMessage(state.store, locator);
+        }
+    }
+
+    private void loadMessages() {
         if (messages.needsDiskRead()) {
             worker.submit(this);
         } else {
@@ -209,7 +292,7 @@ final class ReadSlot implements Worker.Task {
         return messages.isDamaged();
     }
 
-    private static FetchStatus getResendStatus(EngineState state, FetchResendDecoder request) {
+    private static FetchStatus getResendStatus(EngineState state, Resend request) {
         int epoch = state.sessions.getEpoch(request.sessionId());
         if (request.sessionEpoch() < epoch) {
             return FetchStatus.STALE_EPOCH;
@@ -221,10 +304,10 @@ final class ReadSlot implements Worker.Task {
         return isCommitted ? FetchStatus.OK : FetchStatus.NOT_YET;
     }
 
-    private long resolveResend(EngineState state, FetchResendDecoder request) {
+    private long resolveResend(EngineState state, Resend request) {
         long lastSeqNum = Math.min(request.toSeqNum(), state.sessions.getNextSeqNum(request.sessionId()) - 1);
         int sessionId = request.sessionId();
-        SequenceRuns.ItemHandler handler = createItemHandler(state);
+        SequenceRuns.ItemHandler handler = createItemHandler(state, sessionId);
         long endSeqNum = state.runs.resolveRange(
                 request.sessionId(),
                 request.fromSeqNum(),
@@ -244,11 +327,14 @@ final class ReadSlot implements Worker.Task {
         itemCount = 0;
     }
 
-    private SequenceRuns.ItemHandler createItemHandler(EngineState state) {
+    private SequenceRuns.ItemHandler createItemHandler(EngineState state, int sessionId) {
         return (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount) -> {
-            if (itemCount == 0 || locator != lastLocator || followingCount >= followingCounts[itemCount - 1]) {
-                messages.addMessage(state.store, locator);
-                lastLocator = locator;
+            long foundLocator = locator == ReportStreams.STORED_LOCATOR
+                    ? leaves.findLocator(state.streams, sessionId, reportIndex)
+                    : locator;
+            if (itemCount == 0 || foundLocator != lastLocator || followingCount >= followingCounts[itemCount - 1]) {
+                addMessage(state, foundLocator);
+                lastLocator = foundLocator;
             }
             addItem(seqNum, reportIndex, isPossResend, pendingStatus, runIndex, followingCount);
         };

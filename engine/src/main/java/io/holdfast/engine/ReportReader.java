@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.OpenOrdersEncoder;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -43,7 +44,8 @@ final class ReportReader {
     private final MutableDirectBuffer openOrders = new ExpandableArrayBuffer();
     private int openOrdersLength;
 
-    ReportReader(Environment environment, List<Worker> workers, EngineConfig config) {
+    ReportReader(
+            Environment environment, List<Worker> workers, Supplier<EngineState> stateSource, EngineConfig config) {
         this.clock = environment.getClock();
         int messageCount = config.maxMessagesPerRead();
         this.maxMessagesPerRead = messageCount;
@@ -51,6 +53,7 @@ final class ReportReader {
                 .map(worker -> new ReadSlot(
                         new MessageBatch(environment.getDisk(), config.store().segmentSize(), messageCount),
                         messageCount,
+                        state -> state.equals(stateSource.get()),
                         worker,
                         this::delayResponse,
                         locator -> damagedReadTimer.onReadFailed(locator, clock.getNanoTime())))
@@ -77,7 +80,7 @@ final class ReportReader {
 
     static boolean isInMemory(EngineState state, int sessionId, long reportIndex) {
         return state.directory.hasSession(sessionId)
-                && reportIndex >= state.streams.getFirstReportIndex(sessionId)
+                && reportIndex >= state.streams.getFirstRecentIndex(sessionId)
                 && reportIndex <= state.streams.getLastReportIndex(sessionId)
                 && state.store.isInMemory(state.streams.getLocator(sessionId, reportIndex));
     }

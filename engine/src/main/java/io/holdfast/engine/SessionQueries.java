@@ -81,7 +81,8 @@ public final class SessionQueries {
     public long estimateMemoryBytes(int sessionId) {
         EngineState state = getState();
         return state.matching.getSessionBytes(sessionId)
-                + Long.BYTES * (state.streams.countReports(sessionId) + 3 * state.runs.countRuns(sessionId));
+                + state.streams.getMemoryBytes(sessionId)
+                + 3 * Long.BYTES * state.runs.countRuns(sessionId);
     }
 
     /** Covers the session's part of the report store. A drop copy pays for its copies as for its own answers. */

@@ -34,7 +34,8 @@ public final class SnapshotVerifier {
         boolean isSegment = SegmentFormat.parseSegmentIndex(extent.path()) >= 0;
         int stepSize =
                 isSegment ? config.store().writeSize() : config.snapshot().blockSize();
-        for (long offset = 0; offset < extent.length(); offset += stepSize) {
+        long contentLength = SegmentFormat.getContentLength(extent, config.store());
+        for (long offset = 0; offset < contentLength; offset += stepSize) {
             if (isSegment
                     ? (!scanner.isSliceIntact(extent, extent.path(), offset)
                                     || scanner.getPaddingOffset().stream().anyMatch(hidesRecord))
@@ -42,7 +43,7 @@ public final class SnapshotVerifier {
                     : imageFile.repairBlock(extent, (int) (offset / stepSize))) {
                 throw new IOException(extent.path() + " is damaged at offset " + offset);
             }
-            onBytesRead.accept(stepSize);
+            onBytesRead.accept(stepSize * extent.length() / contentLength);
         }
     }
 }

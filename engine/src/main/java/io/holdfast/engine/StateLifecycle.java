@@ -15,6 +15,7 @@ import io.holdfast.engine.store.RecordSource;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.RetainedRecords;
 import io.holdfast.engine.store.SegmentCompactor;
+import io.holdfast.engine.store.SegmentCompressor;
 import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.Agent;
@@ -60,12 +61,19 @@ final class StateLifecycle implements Agent {
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
     private final IntFunction<Worker> historyWorkers;
+    private final Worker archiveWorker;
+    private final Worker segmentWorker;
+
+    /** Those that open the store's files by path. The last is the snapshot worker. */
+    private final List<Worker> storeWorkers;
+
     private final Worker snapshotWorker;
     private final List<Worker> compressionWorkers;
     private final StorageCounters counters = new StorageCounters(new ScrubCounters(), new ScrubCounters());
     private final RecordSource recordSource;
     private final StoreRepairer repairer;
     private final StorageScrubber scrubber;
+    private final SegmentCompressor segmentCompressor;
     private final SnapshotLoader loader;
     private EngineState state;
     private Pipeline pipeline;
@@ -106,7 +114,19 @@ final class StateLifecycle implements Agent {
                 .mapToObj(index -> workerFactory.apply("snapshot-compressor-" + index))
                 .toList();
         submitTask(snapshotWorker, SnapshotReader::loadCompressionLibrary, () -> {});
-        this.recordSource = new RecordSource(disk, config.store(), workerFactory.apply("report-repair"));
+        Worker repairWorker = workerFactory.apply("report-repair");
+        this.archiveWorker = workerFactory.apply("archive-encoder");
+        this.segmentWorker = workerFactory.apply("report-compressor");
+        this.storeWorkers = Stream.concat(readWorkers.stream(), Stream.of(repairWorker, archiveWorker, snapshotWorker))
+                .toList();
+        this.segmentCompressor = new SegmentCompressor(
+                environment,
+                config.store(),
+                segmentWorker,
+                snapshotWorker,
+                action -> submitAfterTasks(storeWorkers, () -> {}, action),
+                this::requestSnapshotUnlessRunning);
+        this.recordSource = new RecordSource(disk, config.store(), repairWorker);
         this.repairer =
                 new StoreRepairer(environment, config.store(), recordSource, snapshotWorker, counters.reports());
         this.scrubber = new StorageScrubber(environment, config, snapshotWorker, counters, listener::onSnapshotDamaged);
@@ -131,7 +151,7 @@ final class StateLifecycle implements Agent {
         if (snapshotWriter == null) {
             scrubber.doWork(state, nowNs);
         }
-        return repairer.doWork(nowNs);
+        return repairer.doWork(nowNs) + segmentCompressor.doWork(nowNs);
     }
 
     EngineState getState() {
@@ -140,6 +160,10 @@ final class StateLifecycle implements Agent {
 
     List<Worker> getReadWorkers() {
         return readWorkers;
+    }
+
+    Worker getArchiveWorker() {
+        return archiveWorker;
     }
 
     Pipeline getPipeline() {
@@ -179,13 +203,14 @@ final class StateLifecycle implements Agent {
         ReportStore store = state.store;
         List<FileExtent> extents = new ArrayList<>(store.getExtents());
         long usedStateBytes = state.memory.getUsedImageBytes();
+        store.pinFiles(extents);
         SegmentCompactor newCompactor =
                 new SegmentCompactor(disk, snapshotWorker, config.store(), store, createScanFactory(state), index);
         Runnable finishSnapshot = () -> {
             state.lastImageSize = new ImageSize(extents.getFirst().length(), usedStateBytes);
             snapshotWriter = null;
             compactor = null;
-            lastSnapshot = store.applyCompaction(extents);
+            lastSnapshot = store.applyReplacements(extents);
             lastSnapshotIndex = index;
             scrubber.setImage(lastSnapshot.getFirst());
             onDurable.accept(lastSnapshot);
@@ -225,7 +250,11 @@ final class StateLifecycle implements Agent {
     /** Deletes after the running reads, so that they still find their segments. */
     void retainSnapshot(List<FileExtent> snapshot) {
         List<FileExtent> extents = List.copyOf(snapshot);
-        submitAfterTasks(readWorkers, () -> SnapshotFiles.deleteOlderFiles(disk, config.snapshot(), extents), () -> {});
+        ReportStore store = state.store;
+        submitAfterTasks(
+                storeWorkers,
+                () -> SnapshotFiles.deleteOlderFiles(disk, config.snapshot(), extents),
+                () -> store.onSnapshotRetained(extents));
     }
 
     /** Switches to an empty state at once, and frees the old one after each worker has finished with it. */
@@ -261,7 +290,7 @@ final class StateLifecycle implements Agent {
         });
         Runnable drainCompressors = () -> submitAfterTasks(compressionWorkers, () -> {}, drainSnapshotWorker);
         Runnable drainReadWorkers = () -> submitAfterTasks(readWorkers, () -> {}, drainCompressors);
-        submitTask(writeWorker, oldState.store::closeFile, drainReadWorkers);
+        submitTask(writeWorker, oldState.store::closeFile, () -> submitTask(segmentWorker, () -> {}, drainReadWorkers));
     }
 
     /** The caller starts no other discard or load before {@code onLoaded}. */
@@ -287,6 +316,7 @@ final class StateLifecycle implements Agent {
 
     void prepareDownload(List<FileExtent> snapshot, Consumer<List<FileExtent>> onPrepared) {
         submitTask(snapshotWorker, () -> SpareImage.deleteFile(disk, snapshot), () -> {});
+        state.store.pinFiles(snapshot);
         Set<FileExtent> scrubbedFiles = Set.copyOf(state.store.getWrittenExtents());
         computeInBackground(() -> downloadPlanner.planDownload(snapshot, scrubbedFiles), onPrepared);
     }
@@ -323,6 +353,7 @@ final class StateLifecycle implements Agent {
     private void setState(EngineState newState) {
         state = newState;
         repairer.setStore(newState.store, createScanFactory(newState));
+        segmentCompressor.setStore(newState.store);
         pipeline = new Pipeline(newState, listener, config.pipeline(), stageWorkers);
         applier = new EntryApplier(
                 newState,
@@ -330,6 +361,12 @@ final class StateLifecycle implements Agent {
                 new StepBudget(newState.venue, config.operationsPerStep(), this::isBackPressured),
                 listener,
                 config);
+    }
+
+    private void requestSnapshotUnlessRunning() {
+        if (snapshotWriter == null) {
+            listener.onReportsFreed();
+        }
     }
 
     private boolean isBackPressured() {

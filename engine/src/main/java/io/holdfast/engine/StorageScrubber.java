@@ -82,7 +82,7 @@ final class StorageScrubber {
         }
         if (!pass.isEmpty()) {
             isTaskRunning = true;
-            pacer.onTransferred(pass.element().stepSize, nowNs);
+            pacer.onTransferred(pass.element().toFileBytes(pass.element().stepSize), nowNs);
             worker.submit(pass.element());
         } else if (isPauseDue) {
             isPauseDue = false;
@@ -108,11 +108,19 @@ final class StorageScrubber {
     private abstract class FileScrub implements Worker.Task {
         final FileExtent extent;
         final int stepSize;
+        final long contentLength;
         long offset;
 
         FileScrub(FileExtent extent, int stepSize) {
             this.extent = extent;
             this.stepSize = stepSize;
+            this.contentLength = SegmentFormat.getContentLength(extent, config.store());
+        }
+
+        long toFileBytes(long contentBytes) {
+            return contentLength == extent.length()
+                    ? contentBytes
+                    : Math.ceilDiv(contentBytes * extent.length(), contentLength);
         }
 
         /** Returns false if the rest of the file needs no check. */
@@ -122,9 +130,9 @@ final class StorageScrubber {
         public void onComplete() {
             isTaskRunning = false;
             if (equals(pass.peek())) {
-                boolean isContinued = applyResult(Math.min(stepSize, extent.length() - offset));
+                boolean isContinued = applyResult(toFileBytes(Math.min(stepSize, contentLength - offset)));
                 offset += stepSize;
-                if (!isContinued || offset >= extent.length()) {
+                if (!isContinued || offset >= contentLength) {
                     pass.remove();
                 }
             }
@@ -155,7 +163,9 @@ final class StorageScrubber {
                 return false;
             }
             counters.reports().onScrubbed(byteCount);
-            if (!isIntact) {
+            if (scanner.hasCorruptBlock()) {
+                store.markCorruptFile(extent);
+            } else if (!isIntact) {
                 store.markDamagedSlice(extent, offset);
             } else {
                 scanner.getPaddingOffset()

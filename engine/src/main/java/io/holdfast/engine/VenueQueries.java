@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.budget.StorageQuota;
+import io.holdfast.engine.store.StoreSizes;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -98,9 +99,9 @@ public final class VenueQueries {
         return getState().matching.getStorageQuota();
     }
 
-    /** Returns the disk space that purged reports take until their segments are compacted. */
-    public long getPurgedStoreBytes() {
-        return getState().store.getPurgedBytes();
+    /** The result is valid until the next restore. */
+    public StoreSizes getStoreSizes() {
+        return getState().store.getSizes();
     }
 
     /** Returns the expected length of a snapshot image of the present state. */
@@ -177,7 +178,7 @@ public final class VenueQueries {
                 state.matching.getRestingOrderCount(),
                 state.matching.getClOrdIdCount(),
                 state.memory.getAllocatedBytes(),
-                state.store.getLiveBytes());
+                state.store.getSizes().getLiveBytes());
     }
 
     private EngineState getState() {

@@ -181,7 +181,7 @@ class EndOfDayTest {
     @Test
     void reportsCorruptRecordInsteadOfCompactingIt() {
         scatterUndeliveredReports();
-        fixture.node.getDisk().corruptByte(uncompactedSnapshot.get(1).path(), 100);
+        fixture.corruptFirstRecord(uncompactedSnapshot.get(1));
 
         assertThat(fixture.takeSnapshot()).contains(uncompactedSnapshot.get(1));
         assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())

@@ -11,6 +11,7 @@ import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.SnapshotCheck;
@@ -148,6 +149,16 @@ final class EngineFixture {
         engine.retainSnapshot(snapshot);
         runFor(TimeUnit.MILLISECONDS.toNanos(10));
         return snapshot;
+    }
+
+    /** Waits until every segment that the writer has closed is compressed, unless a snapshot must come first. */
+    void finishCompression() {
+        runFor(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+
+    /** Damages the first record of a segment's file, and if that is compressed, the others of its block. */
+    void corruptFirstRecord(FileExtent segment) {
+        node.getDisk().flipBit(segment.path(), SegmentFormat.isCompressed(segment.path()) ? 200 : 100, 0);
     }
 
     SnapshotCheck loadSnapshot(List<FileExtent> snapshot) {

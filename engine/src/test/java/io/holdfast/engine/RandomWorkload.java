@@ -35,7 +35,12 @@ final class RandomWorkload {
                 case 0 -> session.logOn(random.nextInt(2), random.nextInt(4) == 0);
                 case 1 -> fixture.applyCommands(random.nextInt(4) == 0 ? encodeCloseDay(0) : encodeTick());
                 case 2, 3, 4 -> fixture.applyCommands(encodeTick());
-                case 5, 6, 7 -> session.sendWatermark(reportCount, random.nextInt(reportCount + 1));
+                case 5, 6, 7 -> {
+                    int deliveredIndex = random.nextInt(reportCount + 1);
+                    session.sendRecord(record -> record.reportIndex(reportCount)
+                            .deliveredReportIndex(deliveredIndex)
+                            .confirmedReportIndex(deliveredIndex * 3L / 4));
+                }
                 case 8 ->
                     session.sendBusinessReject(
                             fixture.engine

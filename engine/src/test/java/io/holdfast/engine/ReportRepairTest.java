@@ -37,13 +37,24 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Engines with the same log, between which the test carries the requests for records. */
+/** Engines with the same log, between which the test carries the requests for records. Version 5 compresses the full segments. */
+@ParameterizedClass
+@ValueSource(ints = {ClusterVersion.V4, ClusterVersion.V5})
 class ReportRepairTest {
-    private final Member damaged = new Member();
-    private final Member peer = new Member();
+    private final int clusterVersion;
+    private final Member damaged;
+    private final Member peer;
+
+    ReportRepairTest(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        damaged = new Member(clusterVersion);
+        peer = new Member(clusterVersion);
+    }
 
     static LongStream getSeeds() {
         return LongStream.range(0, 20);
@@ -162,7 +173,7 @@ class ReportRepairTest {
 
     @Test
     void mergesCopiesWithDifferentDamageInOneBlock() {
-        Member third = new Member();
+        Member third = new Member(clusterVersion);
         List<Member> members = List.of(damaged, peer, third);
         FileExtent segment = damaged.fixture.takeSnapshot().get(1);
         ByteBuffer expected = damaged.readFile(segment);
@@ -181,7 +192,7 @@ class ReportRepairTest {
     @Test
     void compactsDamagedSegmentOnceItIsRepaired() {
         FileExtent segment = damaged.fixture.takeSnapshot().get(1);
-        damaged.disk.flipBit(segment.path(), 100, 0);
+        damaged.fixture.corruptFirstRecord(segment);
         List.of(damaged, peer).forEach(Member::reclaimDay);
         assertThat(peer.fixture.takeSnapshot()).doesNotContain(segment);
         assertThat(damaged.fixture.takeSnapshot()).contains(segment);
@@ -198,7 +209,8 @@ class ReportRepairTest {
         List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
         peer.fixture.takeSnapshot();
         List.of(damaged, peer)
-                .forEach(member -> member.disk.flipBit(snapshot.get(1).path(), 5000, 0));
+                .forEach(member -> member.disk.flipBit(
+                        snapshot.get(1).path(), snapshot.get(1).length() * 3 / 10, 0));
         damaged.fixture.scrubFiles();
         MissingRecord missing = damaged.fixture.engine.getStoreRepairer().getMissingRecord();
         assertThat(peer.readRecords(missing).loss()).contains(snapshot.get(1).path());
@@ -255,7 +267,7 @@ class ReportRepairTest {
     @Test
     void needsNoPeerForReclaimedRecord() {
         FileExtent segment = damaged.fixture.takeSnapshot().get(1);
-        damaged.disk.flipBit(segment.path(), 5000, 0);
+        damaged.disk.flipBit(segment.path(), segment.length() * 3 / 10, 0);
         damaged.reclaimDay();
 
         assertThat(damaged.fixture.scrubFiles()).isOne();
@@ -280,7 +292,7 @@ class ReportRepairTest {
     void keepsLastCopyWhenInstallingSnapshotWithDamagedRecord() {
         peer.fixture.takeSnapshot();
         List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
-        damaged.disk.flipBit(snapshot.get(1).path(), 100, 0);
+        damaged.fixture.corruptFirstRecord(snapshot.get(1));
 
         assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
 
@@ -294,7 +306,7 @@ class ReportRepairTest {
         List.of(damaged, peer).forEach(member -> member.executeTrades(5));
         peer.fixture.scrubFiles();
         List<FileExtent> snapshot = damaged.fixture.takeSnapshot();
-        damaged.disk.flipBit(snapshot.get(oldSnapshot.size()).path(), 100, 0);
+        damaged.fixture.corruptFirstRecord(snapshot.get(oldSnapshot.size()));
         assertThat(peer.fixture.restoreSnapshot(oldSnapshot)).isTrue();
 
         assertThat(peer.installFrom(damaged, snapshot)).isEqualTo(SnapshotCheck.INTACT);
@@ -309,7 +321,7 @@ class ReportRepairTest {
         damaged.fixture.scrubFiles();
         List<FileExtent> snapshot = peer.fixture.takeSnapshot();
         List<FileExtent> expected = new ArrayList<>(snapshot.subList(1, snapshot.size() - 1));
-        damaged.disk.flipBit(expected.remove(oldSnapshot.size()).path(), 100, 0);
+        damaged.fixture.corruptFirstRecord(expected.remove(oldSnapshot.size()));
         assertThat(damaged.fixture.restoreSnapshot(oldSnapshot)).isTrue();
 
         assertThat(damaged.prepareDownload(snapshot)).isEqualTo(expected);
@@ -384,7 +396,7 @@ class ReportRepairTest {
         assertThat(damaged.fixture.restoreSnapshot(commonSnapshot)).isTrue();
         peer.busy.sendOrders(1000, TestSession.BUY, 2);
         List<FileExtent> snapshot = peer.fixture.takeSnapshot();
-        peer.disk.flipBit(snapshot.get(commonSnapshot.size()).path(), 100, 0);
+        peer.fixture.corruptFirstRecord(snapshot.get(commonSnapshot.size()));
 
         assertThat(damaged.installFrom(peer, snapshot)).isEqualTo(SnapshotCheck.INTACT);
 
@@ -406,7 +418,7 @@ class ReportRepairTest {
     void servesNoRecordBeyondOwnStateAfterForcedRecovery() {
         peer.fixture.takeSnapshot();
         peer.restart(List.of());
-        damaged.disk.flipBit(damaged.fixture.takeSnapshot().get(1).path(), 100, 0);
+        damaged.fixture.corruptFirstRecord(damaged.fixture.takeSnapshot().get(1));
         damaged.fixture.scrubFiles();
         MissingRecord missing = damaged.fixture.engine.getStoreRepairer().getMissingRecord();
 
@@ -436,10 +448,6 @@ class ReportRepairTest {
         final TestSession absent;
         final TestSession busy;
 
-        Member() {
-            this(ClusterVersion.LATEST);
-        }
-
         Member(int clusterVersion) {
             fixture = new EngineFixture(4, EngineConfig.forSimulation(), clusterVersion);
             disk = fixture.node.getDisk();
@@ -463,8 +471,11 @@ class ReportRepairTest {
                                 .getSessionSummary(busy.sessionId)
                                 .nextOutboundSeqNum(),
                         reportCount);
-                busy.sendWatermark(reportCount, reportCount);
+                busy.sendRecord(record -> record.reportIndex(reportCount)
+                        .deliveredReportIndex(reportCount)
+                        .confirmedReportIndex(reportCount));
             }
+            fixture.finishCompression();
         }
 
         /** Each round has an order, and 600 status answers and refusals. The last of these is not delivered. */

@@ -66,7 +66,8 @@ class ReportStoreTest {
     void answersNotYetForCorruptRecord() {
         session.sendOrders(500);
         session.sendWatermark(500, 500);
-        fixture.node.getDisk().corruptByte(fixture.takeSnapshot().get(1).path(), 100);
+        fixture.finishCompression();
+        fixture.corruptFirstRecord(fixture.takeSnapshot().get(1));
         ResendBatchDecoder batch = session.fetchResend(1, 1, 5);
 
         assertThat(batch.status()).isEqualTo(FetchStatus.NOT_YET);

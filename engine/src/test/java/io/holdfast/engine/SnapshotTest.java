@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
 import java.nio.ByteBuffer;
@@ -42,14 +43,21 @@ class SnapshotTest {
             assertThat(interrupted).isNotDone();
             assertThat(fixture.engine.getAppliedIndex()).isEqualTo(snapshotIndex);
             assertThat(fixture.node.getDisk().listAllFiles())
-                    .filteredOn(path -> !path.contains("reports-")
-                            || path.compareTo(snapshot.getLast().path()) <= 0)
+                    .filteredOn(path -> !isWrittenAgain(path, snapshot))
                     .containsExactlyInAnyOrderElementsOf(getPaths(snapshot));
             fixture.replayLog();
             assertThat(workload.observeState()).isEqualTo(expected);
         }
         assertThat(fixture.engine.getStorageCounters().reports().getDamagedCount())
                 .isZero();
+    }
+
+    /** Tells whether the replay, or the compression that follows it, will replace the file at {@code path}. */
+    private static boolean isWrittenAgain(String path, List<FileExtent> snapshot) {
+        return SegmentFormat.parseSegmentIndex(path)
+                        > SegmentFormat.parseSegmentIndex(snapshot.getLast().path())
+                || (path.startsWith(SegmentFormat.COMPRESSED_PATH_PREFIX)
+                        && getPaths(snapshot).contains(path.replace("compressed-", "reports-")));
     }
 
     @ParameterizedTest

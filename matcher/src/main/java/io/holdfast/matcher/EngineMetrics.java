@@ -102,7 +102,7 @@ public final class EngineMetrics {
         samplers.addGauge(
                 "report_store_bytes",
                 "Disk space of the report store.",
-                () -> counters.get().storeBytes());
+                () -> engine.getVenue().getStoreSizes().getFileBytes());
         samplers.addCounter(
                 "order_requests",
                 "Order requests applied.",

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.config.StorageSettings;
 import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.raft.RaftLog;
+import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.DiskFaults;
@@ -46,7 +48,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The report retention is 0, and a lost report stops no matcher. Day 0 has an acknowledgement and an expiry per order. */
 class ArchiveTest {
     private static final int ORDER_COUNT = 1000;
-    private static final String FIRST_SEGMENT = "state/reports-000000000000.dat";
+
+    /** Those that overlap the first compressed block, of 1 KiB. */
+    private static final int FIRST_BLOCK_REPORT_COUNT = 8;
+
+    private static final String FIRST_SEGMENT = "state/compressed-000000000000.dat";
 
     private final TestCluster cluster =
             new TestCluster(null, RaftLog::new, new StorageSettings(Duration.ZERO, false, 0, 0));
@@ -143,11 +149,12 @@ class ArchiveTest {
 
     @Test
     void marksRecordThatEveryMatcherHasLost() {
-        cluster.getNodes().forEach(node -> node.getDisk().flipBit(FIRST_SEGMENT, 100, 0));
+        cluster.simulator.runFor(SECOND_NS);
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(FIRST_SEGMENT, 200, 0));
         closeDay();
 
         cluster.waitUntil(() -> countReports(0, 0) >= 0);
-        assertThat(countReports(0, 0)).isEqualTo(2 * ORDER_COUNT - 1);
+        assertThat(countReports(0, 0)).isEqualTo(2 * ORDER_COUNT - FIRST_BLOCK_REPORT_COUNT);
         assertThat(countItems(0, 0, RecordLostDecoder.TEMPLATE_ID)).isEqualTo(1);
     }
 
@@ -334,14 +341,12 @@ class ArchiveTest {
             cluster.simulator.runFor(MILLISECOND_NS);
         }
         assertThat(listDayFiles(node)).singleElement().asString().endsWith(".tmp");
-        long reportBytes = 0;
-        for (String name : node.getDisk().listFiles("state")) {
-            if (name.startsWith("reports-")) {
-                try (DiskFile segment = node.getDisk().openFile("state/" + name)) {
-                    reportBytes += segment.getSize();
-                }
-            }
-        }
+        long lastSegmentIndex = node.getDisk().listAllFiles().stream()
+                .mapToLong(SegmentFormat::parseSegmentIndex)
+                .max()
+                .orElseThrow();
+        long reportBytes =
+                lastSegmentIndex * EngineConfig.forSimulation().store().segmentSize();
         node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + reportBytes / 3);
         cluster.simulator.runFor(SECOND_NS);
         return node;

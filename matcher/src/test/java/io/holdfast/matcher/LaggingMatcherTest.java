@@ -34,7 +34,7 @@ class LaggingMatcherTest {
         gateway.submitOrders(0, gateway.logOn(0, 2 + OLD_ORDER_COUNT), 3 + OLD_ORDER_COUNT, MISSED_ORDER_COUNT);
         takeSnapshots();
         long snapshotBytes = sumFileSizes(cluster.getNode(leader).getDisk(), "state/");
-        disk.setCapacityBytes(disk.getUsedBytes() + snapshotBytes - sumFileSizes(disk, "state/reports-") / 2);
+        disk.setCapacityBytes(disk.getUsedBytes() + snapshotBytes - sumFileSizes(disk, "state/compressed-") / 2);
 
         laggingNode.start();
         cluster.waitUntil(() -> !laggingNode.isRunning()

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecordExchangeTest {
     private static final int ENGINE_LOOP = 0;
     private static final int ORDER_COUNT = 3000;
-    private static final String SEGMENT = "state/reports-000000000000.dat";
+    private static final String SEGMENT = "state/compressed-000000000000.dat";
 
     private final Map<Integer, Link> linksOfFirstMatcher = new HashMap<>();
     private final TestCluster cluster = new TestCluster(null, this::createLinkRecordingLog);
@@ -55,7 +55,7 @@ class RecordExchangeTest {
     @Test
     void repairsDifferentRecordOnEveryMatcher() {
         for (int index = 0; index < MATCHER_COUNT; index++) {
-            cluster.getNode(index).getDisk().flipBit(SEGMENT, 100 + 500 * index, 0);
+            cluster.getNode(index).getDisk().flipBit(SEGMENT, 200 + 500 * index, 0);
             gateway.subscribe(index, 0, epoch, 1);
         }
 
@@ -71,8 +71,8 @@ class RecordExchangeTest {
     void repairsMissingAndShortFilesAfterPowerLoss() {
         cluster.getNodes().forEach(SimulatedNode::powerOff);
         cluster.getNode(0).getDisk().removeFiles(SEGMENT);
-        cluster.getNode(1).getDisk().truncateFile(SEGMENT, 9000);
-        cluster.getNode(2).getDisk().markBadBlock(SEGMENT, 0);
+        cluster.getNode(1).getDisk().truncateFile(SEGMENT, expectedSegment.limit() / 2);
+        cluster.getNode(2).getDisk().flipBit(SEGMENT, 200, 0);
         cluster.getNodes().forEach(SimulatedNode::start);
 
         cluster.simulator.runFor(5 * SECOND_NS);
@@ -83,8 +83,8 @@ class RecordExchangeTest {
     @Test
     void waitsForAbsentMatcherWithLastCopy() {
         cluster.getNode(2).kill();
-        cluster.getNode(0).getDisk().flipBit(SEGMENT, 100, 0);
-        cluster.getNode(1).getDisk().flipBit(SEGMENT, 100, 1);
+        cluster.getNode(0).getDisk().flipBit(SEGMENT, 200, 0);
+        cluster.getNode(1).getDisk().flipBit(SEGMENT, 200, 1);
         cluster.simulator.runFor(10 * SECOND_NS);
 
         cluster.getNode(2).start();
@@ -100,7 +100,7 @@ class RecordExchangeTest {
         Link link = linksOfFirstMatcher.get(1);
         fillEngineInput(link);
 
-        cluster.getNode(0).getDisk().flipBit(SEGMENT, 100, 0);
+        cluster.getNode(0).getDisk().flipBit(SEGMENT, 200, 0);
         gateway.subscribe(0, 0, epoch, 1);
         cluster.simulator.runFor(8 * SECOND_NS);
 
@@ -110,7 +110,7 @@ class RecordExchangeTest {
 
     @Test
     void stopsEveryMatcherWithFileNameWhenNoCopyIsLeft() {
-        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 100, 0));
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 200, 0));
         ByteBuffer damagedSegment = readSegment(cluster.getNode(0));
         List<List<String>> expectedFiles = listFiles();
 
@@ -127,7 +127,7 @@ class RecordExchangeTest {
     void retriesReadsThatFailOnEveryMatcher() {
         for (int index = 0; index < MATCHER_COUNT; index++) {
             DiskFaults faults = cluster.getNode(index).getDisk().getFaults();
-            faults.failOperations(DiskFaults.PERSISTENT, "state/reports-", DiskOperation.READ);
+            faults.failOperations(DiskFaults.PERSISTENT, "state/", DiskOperation.READ);
             gateway.subscribe(index, 0, epoch, 1);
         }
         cluster.simulator.runFor(3 * SECOND_NS);
@@ -142,7 +142,7 @@ class RecordExchangeTest {
 
     @Test
     void stopsEveryMatcherWhenLastMessagesOfFirstStoppedOneAreLost() {
-        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 100, 0));
+        cluster.getNodes().forEach(node -> node.getDisk().flipBit(SEGMENT, 200, 0));
         gateway.subscribe(0, 0, epoch, 1);
 
         cluster.waitUntil(() -> !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning));

@@ -26,7 +26,7 @@ class ReportDeliveryTest {
     /** More reports than the simulated engine keeps in memory. */
     private static final int MANY_ORDERS = 3000;
 
-    private static final String FIRST_SEGMENT = "state/reports-000000000000.dat";
+    private static final String FIRST_SEGMENT = "state/compressed-000000000000.dat";
 
     private final TestCluster cluster = new TestCluster();
     private final ScriptedGateway gateway = cluster.addRegisteredGateway(0);
@@ -193,7 +193,8 @@ class ReportDeliveryTest {
     void aMatcherWithACorruptRecordRecoversFromItsPeers() {
         gateway.submitOrders(0, epoch, 2, MANY_ORDERS);
         gateway.waitForLastRequest(follower);
-        cluster.getNode(follower).getDisk().corruptByte(FIRST_SEGMENT, 100);
+        cluster.waitUntil(() -> cluster.getNode(follower).getDisk().hasFile(FIRST_SEGMENT));
+        cluster.getNode(follower).getDisk().corruptByte(FIRST_SEGMENT, 200);
         gateway.subscribe(follower, 0, epoch, 1);
         gateway.waitForReport(follower, 0, MANY_ORDERS);
 
@@ -206,7 +207,7 @@ class ReportDeliveryTest {
         int source = (leader + 1) % TestCluster.MATCHER_COUNT;
         int target = (leader + 2) % TestCluster.MATCHER_COUNT;
         cluster.simulator.runFor(SECOND_NS);
-        cluster.getNode(source).getDisk().corruptByte(FIRST_SEGMENT, 100);
+        cluster.getNode(source).getDisk().corruptByte(FIRST_SEGMENT, 200);
         cluster.getNode(target).kill();
         cluster.getNode(target).getDisk().wipe();
         cluster.getNode(target).start();

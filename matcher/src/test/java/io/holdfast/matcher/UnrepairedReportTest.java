@@ -35,7 +35,7 @@ class UnrepairedReportTest {
         absentNode.kill();
         cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)
-                .forEach(node -> node.getDisk().flipBit("state/reports-000000000000.dat", 100, 0));
+                .forEach(node -> node.getDisk().flipBit("state/compressed-000000000000.dat", 200, 0));
 
         gateway.subscribe(leader, 0, sessionEpoch, 1);
 

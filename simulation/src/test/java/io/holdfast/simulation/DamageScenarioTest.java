@@ -26,6 +26,7 @@ class DamageScenarioTest {
     private static final long SCRUB_TIME_NS = 6 * SECOND_NS;
     private static final String LOG = "raft/";
     private static final String REPORTS = "state/reports-";
+    private static final String COMPRESSED = "state/compressed-";
     private static final String IMAGE = "state/snapshot-";
 
     static Stream<Arguments> listRecordDamage() {
@@ -33,13 +34,16 @@ class DamageScenarioTest {
                 Arguments.of(LOG, FileDamage.FLIPPED_BIT),
                 Arguments.of(LOG, FileDamage.BAD_BLOCK),
                 Arguments.of(REPORTS, FileDamage.FLIPPED_BIT),
-                Arguments.of(REPORTS, FileDamage.BAD_BLOCK));
+                Arguments.of(REPORTS, FileDamage.BAD_BLOCK),
+                Arguments.of(COMPRESSED, FileDamage.FLIPPED_BIT));
     }
 
     static Stream<Arguments> listFileLosses() {
         return Stream.of(
                 Arguments.of(REPORTS, FileDamage.TRUNCATION),
                 Arguments.of(REPORTS, FileDamage.REMOVAL),
+                Arguments.of(COMPRESSED, FileDamage.TRUNCATION),
+                Arguments.of(COMPRESSED, FileDamage.REMOVAL),
                 Arguments.of(IMAGE, FileDamage.TRUNCATION),
                 Arguments.of(IMAGE, FileDamage.REMOVAL));
     }
@@ -111,8 +115,11 @@ class DamageScenarioTest {
     }
 
     private static ScriptedVenue createStoppedVenue(String pathPrefix) {
-        ScriptedVenue venue = new ScriptedVenue(/* truncatesLog= */ !pathPrefix.equals(LOG), ClusterVersion.LATEST);
-        venue.enterOrders(ORDER_COUNT);
+        // From version 5, only the open segment stays uncompressed.
+        int clusterVersion = pathPrefix.equals(REPORTS) ? ClusterVersion.V4 : ClusterVersion.LATEST;
+        ScriptedVenue venue = new ScriptedVenue(/* truncatesLog= */ !pathPrefix.equals(LOG), clusterVersion);
+        // The writer closes the third segment only once it has a block of the fourth.
+        venue.enterOrders(pathPrefix.equals(COMPRESSED) ? ORDER_COUNT + ORDER_DISTANCE : ORDER_COUNT);
         if (!pathPrefix.equals(LOG)) {
             venue.cluster.matchers.forEach(matcher -> matcher.node.execute(matcher.getLog()::requestSnapshot));
         }
@@ -123,6 +130,12 @@ class DamageScenarioTest {
 
     /** Damages the newest copy of the order's ClOrdID under {@code pathPrefix}, and returns the path of its file. */
     private static String damageOrder(MatcherMember matcher, String pathPrefix, int orderIndex, FileDamage damage) {
+        if (pathPrefix.equals(COMPRESSED)) {
+            String path = COMPRESSED + "%012d.dat".formatted(orderIndex / ORDER_DISTANCE - 1);
+            SimulatedDisk disk = matcher.node.getDisk();
+            damage.applyTo(disk, path, disk.getFileSize(path) / 2, new SplittableRandom(matcher.id.index()));
+            return path;
+        }
         // An image holds every order, in a layout of its own.
         String clOrdId = pathPrefix.equals(IMAGE) ? "ORDER" : ScriptedVenue.formatClOrdId(orderIndex);
         Map.Entry<String, String> file = ScriptedVenue.readFiles(matcher).entrySet().stream()
@@ -146,6 +159,10 @@ class DamageScenarioTest {
         files.keySet().removeIf(path -> path.startsWith(LOG) && path.compareTo(firstSegment) < 0);
         // A matcher runs until it finds a lost report, and a new snapshot may replace its image and log meanwhile.
         files.keySet().removeIf(path -> pathPrefix.equals(REPORTS) && !path.startsWith(REPORTS));
+        if (pathPrefix.equals(COMPRESSED)) {
+            files.keySet().removeIf(path -> !path.startsWith(COMPRESSED));
+            return files;
+        }
         files.replaceAll((_, content) -> content.substring(0, content.lastIndexOf("ORDER-") + 1));
         return files;
     }

@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.simulation.SimulatedDisk;
@@ -28,6 +29,9 @@ final class DiskDamage {
 
     /** Exceeds the length of a stored report, which has the same position on every matcher. */
     private static final int MIN_REPORT_DISTANCE = 1024;
+
+    /** That of damage in a compressed segment. */
+    private static final long UNKNOWN_OFFSET = -1;
 
     private static final String JOURNAL_PATH = "journal";
     private static final int JOURNAL_MARK_OFFSET = 12;
@@ -147,16 +151,21 @@ final class DiskDamage {
 
     /** Flips a bit in a different report on each matcher, and in one of the files that each matcher keeps twice. */
     void corruptRecordsOfAllMatchers(long durationNs) {
-        Map<String, List<Long>> positionsByPath = new HashMap<>();
+        Map<Long, List<Long>> positionsBySegment = new HashMap<>();
         for (MatcherMember matcher : cluster.matchers) {
             prepareDamage(FaultType.ALL_MATCHERS_CORRUPT_RECORDS, FileDamage.FLIPPED_BIT, matcher, durationNs);
             SimulatedDisk disk = matcher.node.getDisk();
-            FileDamage.drawPath(disk, path -> path.startsWith("state/reports-"), random)
+            FileDamage.drawPath(
+                            disk,
+                            path -> SegmentFormat.parseSegmentIndex(path) >= 0 && !SegmentFormat.isCompacted(path),
+                            random)
                     .ifPresent(path -> {
                         long position = FileDamage.drawPosition(disk, path, random);
-                        List<Long> positions = positionsByPath.computeIfAbsent(path, _ -> new ArrayList<>());
-                        if (positions.stream().allMatch(other -> Math.abs(other - position) >= MIN_REPORT_DISTANCE)) {
-                            positions.add(position);
+                        long segmentOffset = SegmentFormat.isCompressed(path) ? UNKNOWN_OFFSET : position;
+                        List<Long> offsets = positionsBySegment.computeIfAbsent(
+                                SegmentFormat.parseSegmentIndex(path), _ -> new ArrayList<>());
+                        if (offsets.stream().allMatch(other -> areInDifferentRecords(other, segmentOffset))) {
+                            offsets.add(segmentOffset);
                             applyDamage(FileDamage.FLIPPED_BIT, matcher, path, position);
                         }
                     });
@@ -179,6 +188,12 @@ final class DiskDamage {
         if (damagedLogCount > cluster.matchers.size() / 2) {
             cluster.allowForcedRecovery(gateway -> timeline.markFault(gateway, 0));
         }
+    }
+
+    private static boolean areInDifferentRecords(long offset, long otherOffset) {
+        return offset != UNKNOWN_OFFSET
+                && otherOffset != UNKNOWN_OFFSET
+                && Math.abs(offset - otherOffset) >= MIN_REPORT_DISTANCE;
     }
 
     private boolean canDamage(MatcherMember matcher) {

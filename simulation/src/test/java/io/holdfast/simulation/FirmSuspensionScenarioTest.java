@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static io.holdfast.simulation.LimitedVenue.BATCH_SIZE;
-import static io.holdfast.simulation.LimitedVenue.addRoutingField;
 import static io.holdfast.simulation.LimitedVenue.formatCancel;
 import static io.holdfast.simulation.LimitedVenue.formatOrder;
 import static io.holdfast.simulation.LimitedVenue.formatReplace;
@@ -233,7 +232,7 @@ class FirmSuspensionScenarioTest {
                         formatReplace(clOrdId, "A0"),
                         formatCancel(clOrdId, "UNKNOWN"));
         };
-        return addRoutingField(requests.get(index % requests.size()));
+        return venue.addRoutingField(requests.get(index % requests.size()));
     }
 
     /** Returns the messages up to the Logout. */

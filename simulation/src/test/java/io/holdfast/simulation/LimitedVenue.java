@@ -12,9 +12,12 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -26,6 +29,7 @@ final class LimitedVenue {
     final Simulator simulator;
     final SimulatedCluster cluster;
     private final ClusterPlan plan;
+    private final SplittableRandom random = new SplittableRandom(1);
 
     /** A budget of 0 is the machine's. */
     LimitedVenue(long memoryBudgetBytes, long diskBudgetBytes, SessionLimits limits) {
@@ -82,9 +86,23 @@ final class LimitedVenue {
         return "H|11=" + clOrdId + "|55=SYM0|54=1";
     }
 
-    /** Makes the answer to {@code request} take 200 more bytes. */
-    static String addRoutingField(String request) {
-        return request.replaceFirst("\\|", "|50=" + "D".repeat(200) + "|");
+    /** Makes the answer to {@code request} take 200 more bytes, which differ each time and so hardly compress. */
+    String addRoutingField(String request) {
+        return request.replaceFirst("\\|", "|50=D" + drawText(199) + "|");
+    }
+
+    /** Returns an order for an unknown symbol, whose reject takes about 1,000 bytes that hardly compress. */
+    String formatLongRefusedOrder() {
+        return addRoutingField("D|11=FLOOD|55=UNKNOWN|54=1|38=10|40=2|44=5|453=30")
+                + IntStream.range(0, 30)
+                        .mapToObj(_ -> "|448=" + drawText(20) + "|447=D|452=1")
+                        .collect(Collectors.joining());
+    }
+
+    private String drawText(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes).substring(0, length);
     }
 
     static void sendRequests(ScriptedBroker broker, int requestCount, IntFunction<String> formatRequest) {

@@ -3,7 +3,6 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static io.holdfast.simulation.LimitedVenue.BATCH_SIZE;
-import static io.holdfast.simulation.LimitedVenue.addRoutingField;
 import static io.holdfast.simulation.LimitedVenue.formatCancel;
 import static io.holdfast.simulation.LimitedVenue.formatOrder;
 import static io.holdfast.simulation.LimitedVenue.formatReplace;
@@ -41,7 +40,7 @@ class StorageLimitScenarioTest {
 
     @Test
     void endsMassStatusAnswersOnceTheirFirmIsRestricted() {
-        venue.exchangeMessages(heavy, 50_000, index -> addRoutingField(formatOrder("A" + index)));
+        venue.exchangeMessages(heavy, 50_000, index -> venue.addRoutingField(formatOrder("A" + index)));
         assertThat(isRestricted()).isFalse();
 
         sendRequests(heavy, 5, index -> "AF|584=R" + index + "|585=7");
@@ -65,7 +64,7 @@ class StorageLimitScenarioTest {
                 heavy,
                 2 * LIVE_ORDER_COUNT,
                 index -> index % 2 == 0
-                        ? addRoutingField(formatStatus("A" + index / 2))
+                        ? venue.addRoutingField(formatStatus("A" + index / 2))
                         : formatCancel(allocateId(), "A" + index / 2));
 
         assertThat(venue.receiveMessages(heavy, 2 * LIVE_ORDER_COUNT).stream()
@@ -152,13 +151,15 @@ class StorageLimitScenarioTest {
         // The taker's firm holds 7 of 15 parts, so only the other one is restricted.
         for (int batch = 0; !isRestricted(); batch++) {
             venue.exchangeMessages(
-                    makers.get(batch % 15 % 2), 100, _ -> addRoutingField(formatOrder(allocateId())) + LONG_PARTIES);
+                    makers.get(batch % 15 % 2),
+                    100,
+                    _ -> venue.addRoutingField(formatOrder(allocateId())) + LONG_PARTIES);
         }
 
         sendRequests(
                 venue.logOn(3),
                 1,
-                _ -> addRoutingField("D|11=SWEEP|55=SYM0|54=2|38=1000000|40=2|44=5|59=3") + LONG_PARTIES);
+                _ -> venue.addRoutingField("D|11=SWEEP|55=SYM0|54=2|38=1000000|40=2|44=5|59=3") + LONG_PARTIES);
 
         venue.cluster.waitUntil("the sweep", () -> venue.getLeaderGauge("resting_orders") == 0);
         venue.simulator.runFor(SECOND_NS);
@@ -440,7 +441,7 @@ class StorageLimitScenarioTest {
         venue.exchangeMessages(heavy, LIVE_ORDER_COUNT, index -> formatOrder("A" + index));
         floodWithRefusals();
 
-        String cancel = addRoutingField(formatCancel("C1", "A1")) + "|453=1|448=TRADER|447=D|452=12";
+        String cancel = venue.addRoutingField(formatCancel("C1", "A1")) + "|453=1|448=TRADER|447=D|452=12";
 
         assertThat(venue.exchangeMessage(heavy, cancel)).contains("|150=4|", "|57=D", "|448=TRADER|");
     }
@@ -453,7 +454,7 @@ class StorageLimitScenarioTest {
         assertThat(venue.exchangeMessage(heavy, formatCancel("C0", "A0") + parties))
                 .contains("|150=4|", "|448=TRADER|");
 
-        String report = venue.exchangeMessage(heavy, addRoutingField(formatCancel("C1", "A1")) + parties);
+        String report = venue.exchangeMessage(heavy, venue.addRoutingField(formatCancel("C1", "A1")) + parties);
 
         assertThat(report).contains("|150=4|", "|11=C1|");
         assertThat(report).contains("|57=D", "|448=TRADER|");
@@ -543,7 +544,7 @@ class StorageLimitScenarioTest {
             lastIds[index] = allocateId();
             return formatReplace(lastIds[index], origClOrdId);
         };
-        IntFunction<String> drawRequest = _ -> addRoutingField(
+        IntFunction<String> drawRequest = _ -> venue.addRoutingField(
                 switch (random.nextInt(8)) {
                     case 0 -> formatOrder(allocateId());
                     case 1 -> formatOrder(allocateId()).replace("D|", "D|97=Y|");
@@ -635,7 +636,7 @@ class StorageLimitScenarioTest {
 
     private void floodUntilRestricted() {
         while (!isRestricted()) {
-            venue.exchangeMessages(heavy, BATCH_SIZE, _ -> addRoutingField(formatStatus("UNKNOWN")));
+            venue.exchangeMessages(heavy, BATCH_SIZE, _ -> venue.formatLongRefusedOrder());
         }
         venue.exchangeMessages(heavy, REFUSAL_COUNT, _ -> formatStatus("UNKNOWN"));
     }
@@ -650,7 +651,7 @@ class StorageLimitScenarioTest {
     private void floodWithRefusals(IntFunction<String> formatRequest) {
         floodUntilRestricted();
         do {
-            exchangeInTime(BATCH_SIZE, index -> addRoutingField(formatRequest.apply(index)));
+            exchangeInTime(BATCH_SIZE, index -> venue.addRoutingField(formatRequest.apply(index)));
             venue.simulator.runFor(50 * MILLISECOND_NS);
         } while (venue.getLeaderDiskUsageBytes() < DISK_BUDGET_BYTES * 85 / 100);
     }

@@ -11,6 +11,7 @@ import io.holdfast.engine.EngineConfig;
 import io.holdfast.engine.SnapshotVerifier;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.engine.store.SegmentFormat;
 import io.holdfast.platform.AlignedBuffer;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -48,7 +50,8 @@ final class BackupDownload {
     /** A matcher replaces the snapshot only if its log outgrows a download. */
     private static final int MAX_ATTEMPT_COUNT = 3;
 
-    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
+    /** A peer takes several seconds to supply a whole segment. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
     private final OperatorClient client;
     private final NodeId source;
@@ -198,10 +201,15 @@ final class BackupDownload {
         LongPredicate hidesRecord =
                 offset -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.NOT_FOUND;
         Set<Long> repairedOffsets = new HashSet<>();
+        // A compressed file is repaired whole.
+        LongUnaryOperator toRepairOffset = offset -> SegmentFormat.isCompressed(extent.path()) ? 0 : offset;
         MutableBoolean isDamaged = new MutableBoolean();
         try {
             verifier.verifyExtent(
-                    extent, hidesRecord, offset -> repairedOffsets.add(offset) && tryRepairSlice(extent, offset));
+                    extent,
+                    hidesRecord,
+                    offset ->
+                            !repairedOffsets.add(toRepairOffset.applyAsLong(offset)) || tryRepairSlice(extent, offset));
             if (repairedOffsets.isEmpty()) {
                 return;
             }
@@ -211,7 +219,7 @@ final class BackupDownload {
             }
             verifier.verifyExtent(extent, hidesRecord, offset -> {
                 isDamaged.set(true);
-                return repairedOffsets.contains(offset)
+                return repairedOffsets.contains(toRepairOffset.applyAsLong(offset))
                         && querySlice(extent, offset, /* startsRepair= */ false) == CommandOutcome.OK;
             });
             if (isDamaged.get()) {

@@ -20,6 +20,10 @@ import org.agrona.collections.LongArrayList;
 
 /** Computes a sealed day's blocks on a worker: first those of its sessions, then one for each slice of the store. */
 public final class BlockEncoder {
+    // Parts of the state that have moved to the store. They repeat or locate reports, so an archive needs none.
+    private static final int FIRST_INDEX_TEMPLATE_ID = 500;
+    private static final int LAST_INDEX_TEMPLATE_ID = 519;
+
     private final Worker worker;
     private final int sliceSize;
 
@@ -74,6 +78,12 @@ public final class BlockEncoder {
         return index >= 0 && (long) index * sliceSize < day.sessionsLength();
     }
 
+    public int countBlocks(SealedDay day) {
+        long sliceCount =
+                Math.ceilDiv(day.range().end(), sliceSize) - day.range().start() / sliceSize;
+        return (int) (Math.ceilDiv(day.sessionsLength(), sliceSize) + sliceCount);
+    }
+
     private PositionRange getSliceRange(SealedDay day, int index) {
         long sliceIndex = day.range().start() / sliceSize + index - Math.ceilDiv(day.sessionsLength(), sliceSize);
         return new PositionRange(
@@ -110,6 +120,10 @@ public final class BlockEncoder {
 
         @Override
         public void onMessage(long position, DirectBuffer buffer, int offset, int messageLength) {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId >= FIRST_INDEX_TEMPLATE_ID && templateId <= LAST_INDEX_TEMPLATE_ID) {
+                return;
+            }
             int itemOffset = length;
             length = Messages.putItem(content, itemOffset, buffer, offset, messageLength);
             content.putInt(itemOffset, day.ownsMessage(position, buffer, offset) ? messageLength : -messageLength);

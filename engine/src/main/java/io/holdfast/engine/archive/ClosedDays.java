@@ -120,10 +120,10 @@ public final class ClosedDays {
                 days.getValue(dayNumber, DAY_SESSIONS_LENGTH));
     }
 
-    /** Returns the store bytes of a closed day, or for {@link #getClosedCount} those of the open day so far. */
-    public long measureStoreBytes(int dayNumber) {
+    /** Returns the store positions of a closed day, or for {@link #getClosedCount} those of the open day so far. */
+    public PositionRange getStoreRange(int dayNumber) {
         long endPosition = dayNumber < getClosedCount() ? getStartPosition(dayNumber + 1) : segments.getEndPosition();
-        return endPosition - getStartPosition(dayNumber);
+        return new PositionRange(getStartPosition(dayNumber), endPosition);
     }
 
     /** Returns the store position below which records may be reclaimed. */
@@ -144,7 +144,7 @@ public final class ClosedDays {
                 days.setValue(
                         dayNumber,
                         DAY_END_POSITION,
-                        getStartPosition(dayNumber + 1) + measureStoreBytes(dayNumber + 1));
+                        getStoreRange(dayNumber + 1).end());
             }
         }
     }

@@ -55,6 +55,14 @@ final class Confirmations {
                 Math.min(sessionRows.getDeliveredReportIndex(sessionId), runs.findFirstReportIndex(sessionId) - 1));
     }
 
+    /** Returns the index through which the reports stay delivered. */
+    long getFinalReportIndex(int sessionId) {
+        long deliveredIndex = sessionRows.getDeliveredReportIndex(sessionId);
+        return rows.getFlag(sessionId, IS_TRACKED)
+                ? Math.min(deliveredIndex, rows.getValue(sessionId, REPORT_INDEX))
+                : deliveredIndex;
+    }
+
     /** No report through {@code reportIndex} will be repeated. */
     void waiveReports(int sessionId, long reportIndex) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {

@@ -109,7 +109,7 @@ public final class DayReclaimer {
         if (reportIndex > streams.getLastReportIndex(sessionId)) {
             return true;
         }
-        long position = Locator.getPosition(streams.getLocator(sessionId, reportIndex));
+        long position = streams.getMinPosition(sessionId, reportIndex);
         if (position >= segments.getReclaimPosition()) {
             return true;
         }

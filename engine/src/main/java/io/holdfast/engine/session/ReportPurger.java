@@ -89,7 +89,7 @@ public final class ReportPurger implements PurgedRecords {
                 streams.findReportIndex(sessionId, cursor.getValue(0, START_POSITION)));
         long endIndex = Math.min(firstIndex + VISITS_PER_STEP, table.getDeliveredReportIndex(sessionId) + 1);
         for (long reportIndex = firstIndex; reportIndex < endIndex; reportIndex++) {
-            if (streams.tryPurgeReport(sessionId, reportIndex)) {
+            if (streams.tryPurgeReport(sessionId, reportIndex, cursor.getValue(0, START_POSITION))) {
                 segments.addPurgedRecord(streams.getLocator(sessionId, reportIndex));
                 // A purged report cannot be repeated.
                 table.confirmations.waiveReports(sessionId, reportIndex);
@@ -107,9 +107,9 @@ public final class ReportPurger implements PurgedRecords {
     public void forEachRecord(PositionRange range, LongLongConsumer consumer) {
         for (int sessionId = 0; sessionId < directory.getSessionCount(); sessionId++) {
             if (hasPurgedReports(sessionId)) {
-                long endIndex = streams.findReportIndex(sessionId, range.end());
+                long lastIndex = streams.getLastReportIndex(sessionId);
                 for (long index = streams.findReportIndex(sessionId, range.getFirstRecordPosition());
-                        index < endIndex;
+                        index <= lastIndex && streams.getMinPosition(sessionId, index) < range.end();
                         index++) {
                     long locator = streams.getLocator(sessionId, index);
                     if (streams.isPurged(sessionId, index) && range.overlapsRecord(locator)) {

@@ -69,6 +69,17 @@ public final class ReportRetention {
         return getExpiredPosition();
     }
 
+    /** Returns the position of the first close after {@code position}, or {@code Long.MAX_VALUE} in the open day. */
+    long findDayEndPosition(long position) {
+        long endPosition = Long.MAX_VALUE;
+        for (long day = header.getValue(0, CLOSED_DAY_COUNT) - 1;
+                day >= 0 && closedDays.getValue(day, DAY_END_POSITION) > position;
+                day--) {
+            endPosition = closedDays.getValue(day, DAY_END_POSITION);
+        }
+        return endPosition;
+    }
+
     long getExpiredPosition() {
         long day = header.getValue(0, FIRST_RETAINED_DAY);
         return day == 0 ? 0 : closedDays.getValue(day - 1, DAY_END_POSITION);

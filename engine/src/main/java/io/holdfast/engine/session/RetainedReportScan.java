@@ -1,11 +1,13 @@
 package io.holdfast.engine.session;
 
-import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.PositionRange;
 import io.holdfast.engine.store.RetainedRecords;
 import java.util.function.LongConsumer;
 
-/** Lists the reports and local messages in a range that a resend or an audit can still read. It changes no state. */
+/**
+ * Lists the reports and local messages in a range that a resend or an audit can still read. It leaves out the reports whose locators have left the
+ * state, which lie in the dense part of the store. It changes no state.
+ */
 public final class RetainedReportScan implements RetainedRecords {
     private static final int VISITS_PER_STEP = 256;
 
@@ -43,11 +45,12 @@ public final class RetainedReportScan implements RetainedRecords {
                 ? streams.findReportIndex(sessionId, range.getFirstRecordPosition())
                 : Math.max(reportIndex, streams.getFirstReportIndex(sessionId));
         if (reportIndex > streams.getLastReportIndex(sessionId)
-                || Locator.getPosition(streams.getLocator(sessionId, reportIndex)) >= range.end()) {
+                || streams.getMinPosition(sessionId, reportIndex) >= range.end()) {
             return false;
         }
-        if (!streams.isPurged(sessionId, reportIndex)) {
-            passIfInRange(streams.getLocator(sessionId, reportIndex), consumer);
+        long locator = streams.getLocator(sessionId, reportIndex);
+        if (locator != ReportStreams.STORED_LOCATOR && !streams.isPurged(sessionId, reportIndex)) {
+            passIfInRange(locator, consumer);
         }
         reportIndex++;
         return true;

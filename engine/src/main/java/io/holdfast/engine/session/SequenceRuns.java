@@ -60,7 +60,10 @@ public final class SequenceRuns {
     private final SegmentTable segments;
     private final RunRecorder recorder;
 
-    /** Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message, which {@code followingCount} others follow in its record. */
+    /**
+     * Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message, which {@code followingCount} others follow in its record.
+     * A report's {@code locator} may be {@link ReportStreams#STORED_LOCATOR}.
+     */
     public interface ItemHandler {
         void onItem(
                 long seqNum,
@@ -204,7 +207,7 @@ public final class SequenceRuns {
         for (int sessionId = 0; sessionId < sessionCount; sessionId++) {
             long reportIndex = streams.getLastReportIndex(sessionId);
             if (reportIndex >= streams.getFirstReportIndex(sessionId)
-                    && Locator.getPosition(streams.getLocator(sessionId, reportIndex)) >= position) {
+                    && streams.getMinPosition(sessionId, reportIndex) >= position) {
                 storeLastRun(sessionId);
             }
         }
@@ -352,7 +355,7 @@ public final class SequenceRuns {
         }
         // A local message is stored after every report that is numbered before it.
         return target < streams.getFirstReportIndex(sessionId)
-                || Locator.getPosition(streams.getLocator(sessionId, target)) < endPosition;
+                || streams.getMinPosition(sessionId, target) < endPosition;
     }
 
     /** Returns the locator of the run's local message, unless it is reclaimed or the run holds reports. */
@@ -410,10 +413,10 @@ public final class SequenceRuns {
             return true;
         }
         long target = getField(sessionId, run, TARGET);
-        long lastLocator = isLocalMessage(sessionId, run)
-                ? target
-                : streams.getLocator(sessionId, target + getLength(sessionId, run) - 1);
-        return Locator.getPosition(lastLocator) < segments.getReclaimPosition();
+        long lastPosition = isLocalMessage(sessionId, run)
+                ? Locator.getPosition(target)
+                : streams.getMinPosition(sessionId, target + getLength(sessionId, run) - 1);
+        return lastPosition < segments.getReclaimPosition();
     }
 
     private long getLastReportIndex(int sessionId, long run) {

@@ -38,22 +38,25 @@ public final class SnapshotFiles {
      * the last copy of a report, which is not computed again if a peer's snapshot takes the place of the replay.
      */
     public static void deleteOtherFiles(Disk disk, List<FileExtent> snapshot) {
+        Predicate<String> isObsoleteSegment = SegmentFormat.selectObsoleteFiles(snapshot);
         deleteFiles(
                 disk,
                 snapshot,
-                path -> path.startsWith(SegmentFormat.PATH_PREFIX)
-                        ? hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot)
+                path -> (path.startsWith(SegmentFormat.PATH_PREFIX)
+                                || path.startsWith(SegmentFormat.COMPRESSED_PATH_PREFIX))
+                        ? isObsoleteSegment.test(path)
                         : !path.equals(SpareImage.PATH));
     }
 
     /** Deletes the images and segments that precede those of {@code snapshot} and are not part of it, except a {@link SpareImage}. */
     public static void deleteOlderFiles(Disk disk, SnapshotConfig config, List<FileExtent> snapshot) {
+        Predicate<String> isObsoleteSegment = SegmentFormat.selectObsoleteFiles(snapshot);
         deleteFiles(
                 disk,
                 snapshot,
-                path -> (hasSuccessor(path, PATH_PREFIX, snapshot)
+                path -> (isOlderImage(path, snapshot)
                                 && !SpareImage.tryKeepFile(disk, config, path, snapshot.getFirst()))
-                        || hasSuccessor(path, SegmentFormat.PATH_PREFIX, snapshot)
+                        || isObsoleteSegment.test(path)
                         || wasCompactedBefore(path, snapshot));
     }
 
@@ -67,11 +70,11 @@ public final class SnapshotFiles {
                 && path.compareTo(SegmentFormat.getCompactedPathPrefix(Long.parseLong(image.group(1)))) < 0;
     }
 
-    private static boolean hasSuccessor(String path, String prefix, List<FileExtent> snapshot) {
-        return path.startsWith(prefix)
+    private static boolean isOlderImage(String path, List<FileExtent> snapshot) {
+        return path.startsWith(PATH_PREFIX)
                 && snapshot.stream()
                         .map(FileExtent::path)
-                        .anyMatch(other -> other.startsWith(prefix) && other.compareTo(path) > 0);
+                        .anyMatch(other -> other.startsWith(PATH_PREFIX) && other.compareTo(path) > 0);
     }
 
     private static void deleteFiles(Disk disk, List<FileExtent> snapshot, Predicate<String> isObsolete) {

@@ -87,6 +87,8 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V5), """
                 history.header history.sessions history.restored history.shadowed-clordids
                 history.index history.index.pages history.index.pending
+                history.report-leaves.free-nodes history.report-leaves.lists history.report-leaves.nodes
+                history.resident-reports.free-nodes history.resident-reports.lists history.resident-reports.nodes
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "commit-delays");
         addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers");

@@ -4,9 +4,11 @@ import io.holdfast.platform.ScrubCounters;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The queue of the slices of one replica's store that wait for a repair, each known by its first position. */
 final class DamagedSlices {
@@ -17,7 +19,7 @@ final class DamagedSlices {
     /** The slices whose last repair lacked a record that no peer has supplied. */
     private final Set<Long> slicesWaitingForPeers = new HashSet<>();
 
-    private final Set<Long> slicesWithLostRecord = new HashSet<>();
+    private final Map<Long, List<PositionRange>> lostRangesBySlice = new HashMap<>();
 
     /** For each slice whose requested repair has not ended, whether it has started. */
     private final Map<Long, Boolean> requestedRepairs = new HashMap<>();
@@ -85,17 +87,28 @@ final class DamagedSlices {
     }
 
     boolean hasLostRecord(long slice) {
-        return slicesWithLostRecord.contains(slice);
+        return lostRangesBySlice.containsKey(slice);
+    }
+
+    /** Tells whether the last repair of {@code slice} has given up a range that the record at {@code position} can overlap. */
+    boolean isInLostRange(long slice, long position) {
+        return lostRangesBySlice.getOrDefault(slice, List.of()).stream()
+                .anyMatch(range -> position >= range.getFirstRecordPosition() && position < range.end());
+    }
+
+    boolean hasSliceIn(PositionRange range) {
+        return Stream.concat(queue.stream(), sparseSlices.stream())
+                .anyMatch(slice -> slice >= range.start() && slice < range.end());
     }
 
     /** Returns whether the loss is new. */
-    boolean markLostRecord(long slice) {
-        return slicesWithLostRecord.add(slice);
+    boolean markLostRecord(long slice, List<PositionRange> lostRanges) {
+        return lostRangesBySlice.put(slice, List.copyOf(lostRanges)) == null;
     }
 
     void removeSlice(long slice, boolean isSparse) {
         slicesWaitingForPeers.remove(slice);
-        slicesWithLostRecord.remove(slice);
+        lostRangesBySlice.remove(slice);
         queue.remove(slice);
         counters.onRepaired();
         if (isSparse) {

@@ -58,7 +58,9 @@ public final class DownloadPlanner {
 
     /** A compacted file is local to its matcher, and a replay rewrites the end of the last segment. */
     private boolean isFullLocalSegment(FileExtent extent) {
-        if (!extent.path().startsWith(SegmentFormat.PATH_PREFIX) || extent.length() != config.segmentSize()) {
+        if (SegmentFormat.parseSegmentIndex(extent.path()) < 0
+                || SegmentFormat.isCompacted(extent.path())
+                || SegmentFormat.getContentLength(extent, config) != config.segmentSize()) {
             return false;
         }
         try (DiskFile file = disk.openExistingDirectFile(extent.path())) {
@@ -73,7 +75,7 @@ public final class DownloadPlanner {
     }
 
     private boolean isIntact(FileExtent extent) {
-        return LongStream.iterate(0, offset -> offset < extent.length(), offset -> offset + config.writeSize())
+        return LongStream.iterate(0, offset -> offset < config.segmentSize(), offset -> offset + config.writeSize())
                 .allMatch(offset -> scanner.isSliceIntact(extent, extent.path(), offset));
     }
 

@@ -6,6 +6,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -28,7 +29,8 @@ final class FileWindow {
     /** One read holds {@code size} bytes and the records that cross their ends. */
     FileWindow(Disk disk, int size) {
         this.disk = disk;
-        this.alignedBytes = BufferUtil.allocateDirectAligned(size + 2 * BLOCK_SIZE, BLOCK_SIZE);
+        this.alignedBytes =
+                BufferUtil.allocateDirectAligned(BitUtil.align(size, BLOCK_SIZE) + 2 * BLOCK_SIZE, BLOCK_SIZE);
         this.buffer = new UnsafeBuffer(new byte[alignedBytes.capacity()]);
     }
 
@@ -52,9 +54,19 @@ final class FileWindow {
         return unreadableBlockCount;
     }
 
-    /** Returns how many of those failed repeatedly while a neighbor was readable, and so were not transient. */
-    long getBadBlockCount() {
-        return badBlockCount;
+    /** Leaves out the bad blocks, which failed repeatedly while a neighbor was readable. The other errors may be transient. */
+    long getReadFailureCount() {
+        return unreadableBlockCount - badBlockCount;
+    }
+
+    /** Fills {@code target} from {@code offset} on, and returns its length. */
+    int readBytes(ByteBuffer target, long offset) {
+        int length = target.remaining();
+        while (target.hasRemaining()) {
+            int index = loadBytes(offset + length - target.remaining());
+            target.put(buffer.byteArray(), index, Math.min(target.remaining(), buffer.capacity() - index));
+        }
+        return length;
     }
 
     /** Makes the buffer hold the size of a largest record from {@code offset} on, and returns its index there. */
@@ -91,7 +103,7 @@ final class FileWindow {
     private boolean tryRead(int index, int length) {
         try {
             if (disk.hasFile(path)) {
-                readBytes(index, length);
+                readBlocks(index, length);
             }
             return true;
         } catch (UncheckedIOException e) {
@@ -99,7 +111,7 @@ final class FileWindow {
         }
     }
 
-    private void readBytes(int index, int length) {
+    private void readBlocks(int index, int length) {
         try (DiskFile file = disk.openDirectFile(path)) {
             fileSize = file.getSize();
             int readLength = file.read(alignedBytes.clear().limit(length), startOffset + index);

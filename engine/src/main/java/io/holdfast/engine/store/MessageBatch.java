@@ -1,5 +1,6 @@
 package io.holdfast.engine.store;
 
+import io.holdfast.platform.AlignedBuffer.Source;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
@@ -20,10 +21,11 @@ public final class MessageBatch {
     private final int segmentSize;
     private final long[] locators;
     private final boolean[] isOnDisk;
-    private final @Nullable FileExtent[] compactedFiles;
+    private final @Nullable FileExtent[] replacements;
     private final UnsafeBuffer messages;
     private final ByteBuffer windowBytes;
     private final UnsafeBuffer window;
+    private final CompressedSegment compressed;
     private final RecordFormat format = new RecordFormat();
     private final AtomicLong loadedCount = new AtomicLong();
     private int messageCount;
@@ -35,9 +37,10 @@ public final class MessageBatch {
         this.segmentSize = segmentSize;
         this.locators = new long[maxMessageCount];
         this.isOnDisk = new boolean[maxMessageCount];
-        this.compactedFiles = new FileExtent[maxMessageCount];
+        this.replacements = new FileExtent[maxMessageCount];
         this.messages = new UnsafeBuffer(new byte[maxMessageCount * Messages.MAX_REQUEST_LENGTH]);
         this.windowBytes = ByteBuffer.allocate(maxMessageCount * RecordFormat.MAX_SIZE);
+        this.compressed = new CompressedSegment(segmentSize);
         this.window = new UnsafeBuffer(windowBytes);
     }
 
@@ -53,7 +56,7 @@ public final class MessageBatch {
             locators[messageCount] = locator;
             isOnDisk[messageCount++] = false;
         } else {
-            addStoredMessage(locator, store.findCompactedFile(Locator.getPosition(locator) / segmentSize));
+            addStoredMessage(locator, store.files.findReplacement(Locator.getPosition(locator) / segmentSize));
         }
     }
 
@@ -64,9 +67,9 @@ public final class MessageBatch {
         isOnDisk[messageCount++] = false;
     }
 
-    void addStoredMessage(long locator, @Nullable FileExtent compactedFile) {
+    void addStoredMessage(long locator, @Nullable FileExtent replacement) {
         locators[messageCount] = locator;
-        compactedFiles[messageCount] = compactedFile;
+        replacements[messageCount] = replacement;
         isOnDisk[messageCount++] = true;
         needsDiskRead = true;
     }
@@ -116,10 +119,20 @@ public final class MessageBatch {
     /** Reads the record at {@code first} and its successors in the same segment, and returns the index after them. */
     private int readSegment(int first) {
         int index = first;
-        try (DiskFile file = openExistingFile(getPath(first))) {
-            CompactedSegment compacted = compactedFiles[first] == null ? null : new CompactedSegment(file);
+        String path = getPath(first);
+        try (DiskFile file = openExistingFile(path)) {
+            CompactedSegment compacted = (SegmentFormat.isCompacted(path) && !SegmentFormat.isCompressed(path))
+                    ? new CompactedSegment(file)
+                    : null;
+            Source content = file::read;
+            if (SegmentFormat.isCompressed(path)) {
+                compressed.selectFile(content, content);
+                content = compressed::readContent;
+            }
             while (isOnDiskIn(index, getSegmentIndex(first)) && !isDamaged()) {
-                index = compacted == null ? readNeighbours(file, index) : readCompactedRecord(file, compacted, index);
+                index = compacted == null
+                        ? readNeighbours(content, index)
+                        : readCompactedRecord(file, compacted, index);
             }
         } catch (UncheckedIOException e) {
             damagedLocator = locators[index];
@@ -134,12 +147,13 @@ public final class MessageBatch {
     }
 
     private int readCompactedRecord(DiskFile file, CompactedSegment segment, int index) {
-        readRecord(file, segment.findOffset(locators[index]), index);
+        long offset = segment.findOffset(locators[index]);
+        readRecord(file::read, offset < file.getSize() ? offset : CompactedSegment.NOT_FOUND, index);
         return index + 1;
     }
 
     /** Reads the record at {@code first} and its close successors in one call, and returns the index after them. */
-    private int readNeighbours(DiskFile file, int first) {
+    private int readNeighbours(Source file, int first) {
         long start = getPosition(first);
         long end = start + RecordFormat.getSize(locators[first]);
         int next = first + 1;
@@ -162,14 +176,11 @@ public final class MessageBatch {
         return next;
     }
 
-    private void readRecord(DiskFile file, long offset, int index) {
-        loadMessage(
-                index,
-                0,
-                offset >= 0 && offset < file.getSize() && tryRead(file, offset, RecordFormat.getSize(locators[index])));
+    private void readRecord(Source file, long offset, int index) {
+        loadMessage(index, 0, offset >= 0 && tryRead(file, offset, RecordFormat.getSize(locators[index])));
     }
 
-    private boolean tryRead(DiskFile file, long offset, int length) {
+    private boolean tryRead(Source file, long offset, int length) {
         try {
             return file.read(windowBytes.clear().limit(length), offset) == length;
         } catch (UncheckedIOException e) {
@@ -187,8 +198,8 @@ public final class MessageBatch {
     }
 
     private String getPath(int index) {
-        FileExtent compactedFile = compactedFiles[index];
-        return compactedFile == null ? SegmentFormat.getPath(getSegmentIndex(index)) : compactedFile.path();
+        FileExtent replacement = replacements[index];
+        return replacement == null ? SegmentFormat.getPath(getSegmentIndex(index)) : replacement.path();
     }
 
     private boolean isOnDiskIn(int index, long segmentIndex) {

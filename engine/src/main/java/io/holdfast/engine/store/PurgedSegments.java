@@ -1,7 +1,6 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.platform.Disk;
-import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -17,6 +16,7 @@ final class PurgedSegments {
     private final SegmentTable segments;
     private final Disk disk;
     private final StoreConfig config;
+    final boolean compressesFiles;
     private final long purgeGeneration;
     private final long endSegmentIndex;
     private LongArrayList purgedLocators = new LongArrayList();
@@ -33,7 +33,8 @@ final class PurgedSegments {
         segments = store.getSegments();
         purgeGeneration = segments.getPurgeGeneration();
         endSegmentIndex = segments.isPurging() ? 0 : segments.getEndPosition() / config.segmentSize();
-        remainingBytes = store.getLiveBytes() / 8;
+        compressesFiles = store.compressesSegments();
+        remainingBytes = store.getSizes().getLiveBytes() / 8;
     }
 
     long getSegmentIndex() {
@@ -77,16 +78,15 @@ final class PurgedSegments {
 
     /** The index of a compacted file adds up to a third to its records. */
     private boolean isWorthRewriting() {
-        FileExtent file = store.findCompactedFile(getSegmentIndex());
         long keptBytes = config.segmentSize() - segments.getPurgedBytes(getSegmentIndex());
         return getSegmentIndex() * config.segmentSize() >= segments.getReclaimPosition()
-                && (keptBytes + SPARE_BYTES) * 4 / 3 < (file == null ? config.segmentSize() : file.length());
+                && (keptBytes + SPARE_BYTES) * 4 / 3 < store.files.getUncompressedLength(getSegmentIndex());
     }
 
     private final class ListingTask implements Worker.Task {
         private final PositionRange range = new PositionRange(
                 getSegmentIndex() * config.segmentSize(), (getSegmentIndex() + 1) * config.segmentSize());
-        private final String path = store.getPath(getSegmentIndex());
+        private final String path = store.files.getPath(getSegmentIndex());
         private final LongArrayList droppedLocators = purgedLocators;
         private final LongArrayList keptLocators = new LongArrayList();
         private final Consumer<LongArrayList> onListed;

@@ -107,14 +107,17 @@ final class RecordSet implements RecordHandler {
         if (range.start() % segmentSize == 0) {
             ByteBuffer.wrap(blocks).put(SegmentFormat.encodeHeader(range.start() / segmentSize, segmentSize));
         }
-        recordsByLocator.forEach((locator, record) -> {
-            if (range.overlapsRecord(locator)) {
-                int offset = (int) (Locator.getPosition(locator) - range.start());
-                int start = Math.max(0, offset);
-                int end = Math.min(blocks.length, offset + record.length);
-                System.arraycopy(record, start - offset, blocks, start, end - start);
-            }
-        });
+        long firstLocator = Locator.packLocator(range.getFirstRecordPosition(), 0);
+        recordsByLocator
+                .subMap(firstLocator, Locator.packLocator(range.end(), 0))
+                .forEach((locator, record) -> {
+                    if (range.overlapsRecord(locator)) {
+                        int offset = (int) (Locator.getPosition(locator) - range.start());
+                        int start = Math.max(0, offset);
+                        int end = Math.min(blocks.length, offset + record.length);
+                        System.arraycopy(record, start - offset, blocks, start, end - start);
+                    }
+                });
         return blocks;
     }
 }

@@ -4,6 +4,7 @@ import io.holdfast.platform.CallbackTask;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.Worker;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,8 @@ public final class RecordSource {
         boolean mustHaveRecord = range.start() < store.getSegments().getEndPosition()
                 && store.getSegments().countFreeingPasses() <= reclaimPass;
         RecordSet records = new RecordSet();
-        startRead(store, range, records, _ -> scanner.readLocalRecords(range, records), () -> {
+        Predicate<String> isUsable = store.selectUsableFiles(range.start() / segmentSize);
+        startRead(store, range, records, _ -> scanner.readLocalRecords(range, isUsable, records), () -> {
             boolean isLost =
                     mustHaveRecord && !records.hasReadFailure() && records.findGap(range.start()) == range.start();
             onRead.accept(new Response(records.encodeRecords(), isLost ? store.describePosition(range.start()) : null));
@@ -64,10 +66,12 @@ public final class RecordSource {
             RecordSet records,
             Consumer<SegmentScanner> readFiles,
             Runnable onRead) {
-        boolean isCompacted = store.findCompactedFile(range.start() / segmentSize) != null;
+        // A whole segment is too long to copy in one step, and a compacted one has no room for reclaimed records.
+        boolean skipsTail = SegmentFormat.isCompacted(store.files.getPath(range.start() / segmentSize))
+                || (range.end() - range.start() == segmentSize
+                        && store.files.isCompressed(range.start() / segmentSize));
         long tailPosition = range.getFirstRecordPosition();
-        byte[] tailBytes =
-                isCompacted ? new byte[0] : store.copyTail(tailPosition, range.end() + RecordFormat.MAX_SIZE);
+        byte[] tailBytes = skipsTail ? new byte[0] : store.copyTail(tailPosition, range.end() + RecordFormat.MAX_SIZE);
         Runnable readRecords = () -> {
             scanBytes(new UnsafeBuffer(tailBytes), tailPosition, records);
             long failureCount = scanner.getReadFailureCount();

@@ -14,17 +14,15 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +34,12 @@ public final class ReportStore {
     private static final DirectBuffer PADDING = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
 
     final DamagedSlices damagedSlices = new DamagedSlices();
+    final ReplacementFiles files;
     private final Disk disk;
     private final Worker writeWorker;
     private final StoreConfig config;
     private final SegmentTable segments;
+    private final StoreSizes sizes;
     private final MemoryTail tail;
     private final SegmentWriter writer;
     private final ChecksumQueue checksums = new ChecksumQueue();
@@ -49,9 +49,10 @@ public final class ReportStore {
     /** The tail's bytes below it come from the disk unverified, so they are read and checked like older ones. */
     private final long restoredPosition;
 
-    // Local to this replica: the files that replace segments, and the last reclaim pass that they reflect.
-    private final Map<Long, FileExtent> compactedFiles = new HashMap<>();
+    /** The last reclaim pass that this replica's compacted files reflect. */
     private long compactedPass;
+
+    private BooleanSupplier isHistoryForked = () -> false;
     private PurgedRecords purgedRecords = (_, _) -> {};
 
     private IntSupplier clusterVersion = () -> ClusterVersion.V1;
@@ -64,6 +65,8 @@ public final class ReportStore {
         this.writeWorker = writeWorker;
         this.config = config;
         this.segments = new SegmentTable(memory, config.segmentSize());
+        this.files = new ReplacementFiles(config.segmentSize());
+        this.sizes = new StoreSizes(segments, files, config.segmentSize());
         long endPosition = segments.getEndPosition();
         this.tail = new MemoryTail(
                 allocator, config.tailSize(), endPosition - endPosition % DiskFile.BLOCK_SIZE, checksums::startChunk);
@@ -125,6 +128,11 @@ public final class ReportStore {
         this.clusterVersion = clusterVersion;
     }
 
+    /** {@code isHistoryForked} tells whether the log has ever been through a forced recovery. */
+    public void setHistoryForked(BooleanSupplier isHistoryForked) {
+        this.isHistoryForked = isHistoryForked;
+    }
+
     public void setPurgedRecords(PurgedRecords purgedRecords) {
         this.purgedRecords = purgedRecords;
     }
@@ -174,14 +182,14 @@ public final class ReportStore {
         writer.doWork();
     }
 
-    /** Returns the extents that a snapshot of the present state needs, before {@link #applyCompaction}. */
+    /** Returns the extents that a snapshot of the present state needs, before {@link #applyReplacements}. */
     public List<FileExtent> getExtents() {
         return getExtents(segments.getEndPosition());
     }
 
     /** Returns the current files, each up to where the records that start in it are on disk whole. */
     public List<FileExtent> getWrittenExtents() {
-        return applyCompaction(getExtents(getReadablePosition()));
+        return applyReplacements(getExtents(getReadablePosition()));
     }
 
     /** Returns the position below which every record that starts there is on disk whole. */
@@ -199,15 +207,17 @@ public final class ReportStore {
 
     /** Tells whether every matcher has found a record damaged where the one at {@code position} can lie. */
     public boolean isRecordLost(long position) {
-        return damagedSlices.hasLostRecord(getSlice(position))
-                || damagedSlices.hasLostRecord(getSlice(position + RecordFormat.MAX_SIZE));
+        return files.isCompressed(position / config.segmentSize())
+                ? damagedSlices.isInLostRange(getSlice(position), position)
+                : damagedSlices.hasLostRecord(getSlice(position))
+                        || damagedSlices.hasLostRecord(getSlice(position + RecordFormat.MAX_SIZE));
     }
 
-    /** Returns false for a file that has been reclaimed or compacted since it was listed. */
+    /** Returns false for a file that has been reclaimed or replaced since it was listed. */
     public boolean isCurrentFile(long segmentIndex, FileExtent file) {
-        FileExtent compactedFile = findCompactedFile(segmentIndex);
+        FileExtent replacement = files.findReplacement(segmentIndex);
         return segments.isLive(segmentIndex)
-                && (compactedFile == null || compactedFile.path().equals(file.path()));
+                && (replacement == null || replacement.path().equals(file.path()));
     }
 
     /** Queues the repair of a record that a read has found damaged, ahead of what a scrub has found. */
@@ -225,6 +235,11 @@ public final class ReportStore {
     /** Queues the repair of the slice of {@code file} at {@code offset}. */
     public void markDamagedSlice(FileExtent file, long offset) {
         markDamaged(toSlicePosition(file, offset), false);
+    }
+
+    /** Queues the repair of a compressed file, even if it is known to lack records that nothing refers to. */
+    public void markCorruptFile(FileExtent file) {
+        markDamaged(toSlicePosition(file, 0), true);
     }
 
     /**
@@ -266,30 +281,22 @@ public final class ReportStore {
         return damagedSlices.getState(getSlice(toSlicePosition(file, offset)));
     }
 
-    public long getLiveBytes() {
-        return segments.streamLiveSegments().map(this::getFileLength).sum();
+    public StoreSizes getSizes() {
+        return sizes;
     }
 
-    /** Returns the part of {@link #getLiveBytes} that purged records take until their segments are compacted. */
-    public long getPurgedBytes() {
-        return segments.streamLiveSegments()
-                .map(index -> Math.clamp(
-                        getFileLength(index) - segments.getSegmentLength(index) + segments.getPurgedBytes(index),
-                        0,
-                        segments.getPurgedBytes(index)))
-                .sum();
+    /** Returns {@code extents} with each segment that is compressed or compacted by now in its new file. */
+    public List<FileExtent> applyReplacements(List<FileExtent> extents) {
+        return files.applyReplacements(extents);
     }
 
-    private long getFileLength(long segmentIndex) {
-        FileExtent compacted = findCompactedFile(segmentIndex);
-        return compacted == null ? segments.getSegmentLength(segmentIndex) : compacted.length();
+    /** Keeps the uncompressed files up to the last segment of {@code snapshot} until {@link #onSnapshotRetained}. */
+    public void pinFiles(List<FileExtent> snapshot) {
+        files.pinSegments(SegmentFormat.countSegments(snapshot));
     }
 
-    /** Returns {@code extents} with each segment that is compacted by now in its new file. */
-    public List<FileExtent> applyCompaction(List<FileExtent> extents) {
-        return extents.stream()
-                .map(extent -> compactedFiles.getOrDefault(SegmentFormat.parseSegmentIndex(extent.path()), extent))
-                .toList();
+    public void onSnapshotRetained(List<FileExtent> snapshot) {
+        files.removeDuplicates(snapshot);
     }
 
     /** Makes the present extents durable in the background. */
@@ -306,13 +313,17 @@ public final class ReportStore {
     public void recoverFiles(List<FileExtent> extents) throws IOException {
         for (FileExtent extent : extents) {
             long index = SegmentFormat.parseSegmentIndex(extent.path());
-            if (SegmentFormat.isCompacted(extent.path())
-                    && index >= 0
-                    && (index < segments.getSweptSegmentCount() || segments.getPurgedBytes(index) > 0)) {
-                setCompactedFile(index, extent);
+            if (index >= 0
+                    && (SegmentFormat.isCompressed(extent.path())
+                            || (SegmentFormat.isCompacted(extent.path())
+                                    && (index < segments.getSweptSegmentCount()
+                                            || segments.getPurgedBytes(index) > 0)))) {
+                files.setReplacement(index, extent);
+                files.setDroppedBytes(
+                        index, SegmentFormat.isCompacted(extent.path()) ? segments.getPurgedBytes(index) : 0);
             }
         }
-        if (!extents.equals(applyCompaction(getExtents()))) {
+        if (!extents.equals(applyReplacements(getExtents()))) {
             throw new IOException("the snapshot's segments are not those that its image names: " + extents);
         }
         FileWindow window = new FileWindow(disk, 0);
@@ -320,6 +331,7 @@ public final class ReportStore {
             SegmentFormat.checkVersion(readBytes(window, extent.path(), 0, SegmentFormat.HEADER_SIZE), extent.path());
         }
         extents.forEach(extent -> recoverSegment(window, extent));
+        pinFiles(extents);
     }
 
     /** Starts no more writes. */
@@ -337,13 +349,34 @@ public final class ReportStore {
         tail.free();
     }
 
-    @Nullable
-    FileExtent findCompactedFile(long segmentIndex) {
-        return compactedFiles.get(segmentIndex);
+    /** Tells whether every peer's release reads compressed files. */
+    boolean compressesSegments() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V5;
     }
 
-    void setCompactedFile(long segmentIndex, FileExtent file) {
-        compactedFiles.put(segmentIndex, file);
+    /** Returns the number of leading segments that the writer has closed, or 0 unless {@link #compressesSegments}. */
+    long countCompressibleSegments() {
+        return compressesSegments() ? Math.max(0, getReadablePosition() - 1) / config.segmentSize() : 0;
+    }
+
+    /** Tells whether a slice of the segment waits for a repair, or lacks records after one. */
+    boolean hasKnownDamage(long segmentIndex) {
+        return damagedSlices.hasSliceIn(
+                new PositionRange(segmentIndex * config.segmentSize(), (segmentIndex + 1) * config.segmentSize()));
+    }
+
+    /**
+     * Selects the local files that may supply records of the segment. A replay overwrites an uncompressed file, but a compressed one
+     * that is not current can hold a history that a forced recovery has given up.
+     */
+    Predicate<String> selectUsableFiles(long segmentIndex) {
+        boolean acceptsCompressedFile = files.isCompressed(segmentIndex) || !isHistoryForked.getAsBoolean();
+        return path -> acceptsCompressedFile || !SegmentFormat.isCompressed(path);
+    }
+
+    /** Returns the position from which {@link #copyTail} has bytes. */
+    long getTailPosition() {
+        return tail.getStartPosition();
     }
 
     long getCompactedPass() {
@@ -356,7 +389,7 @@ public final class ReportStore {
 
     /** Names the file and the segment offset of {@code position}. */
     String describePosition(long position) {
-        return getPath(position / config.segmentSize()) + " at segment offset " + position % config.segmentSize();
+        return files.getPath(position / config.segmentSize()) + " at segment offset " + position % config.segmentSize();
     }
 
     /** Returns the bytes between two positions, with zeros for those that are not in memory. */
@@ -401,9 +434,13 @@ public final class ReportStore {
 
     /** Gives a missing or short segment the length under which a snapshot lists it, and changes none of its bytes. */
     void extendSegment(long segmentIndex, Runnable onExtended) {
-        long length = Math.min(config.segmentSize(), getReadablePosition() - segmentIndex * config.segmentSize());
+        FileExtent compressedFile = files.findReplacement(segmentIndex);
+        String path = files.getPath(segmentIndex);
+        long length = compressedFile == null
+                ? Math.min(config.segmentSize(), getReadablePosition() - segmentIndex * config.segmentSize())
+                : compressedFile.length();
         Runnable extendFile = () -> {
-            try (DiskFile file = disk.openFile(SegmentFormat.getPath(segmentIndex))) {
+            try (DiskFile file = disk.openFile(path)) {
                 if (file.getSize() < length) {
                     writer.syncAndCloseFile();
                     file.write(ByteBuffer.allocate(1), length - 1);
@@ -424,20 +461,16 @@ public final class ReportStore {
                 .toList();
     }
 
-    String getPath(long segmentIndex) {
-        FileExtent compactedFile = findCompactedFile(segmentIndex);
-        return compactedFile == null ? SegmentFormat.getPath(segmentIndex) : compactedFile.path();
-    }
-
-    /** A compacted file is repaired as one slice. */
     private long toSlicePosition(FileExtent file, long offset) {
         long segmentStart = SegmentFormat.parseSegmentIndex(file.path()) * config.segmentSize();
-        return segmentStart + (SegmentFormat.isCompacted(file.path()) ? 0 : offset);
+        return segmentStart + (file.path().startsWith(SegmentFormat.PATH_PREFIX) ? offset : 0);
     }
 
+    /** A compressed or compacted file is repaired as one slice. */
     private long getSlice(long position) {
-        int sliceSize =
-                findCompactedFile(position / config.segmentSize()) == null ? config.writeSize() : config.segmentSize();
+        int sliceSize = files.findReplacement(position / config.segmentSize()) == null
+                ? config.writeSize()
+                : config.segmentSize();
         return position - position % sliceSize;
     }
 
@@ -459,7 +492,13 @@ public final class ReportStore {
         for (long offset = fileSize; offset < length; offset += config.writeSize() - offset % config.writeSize()) {
             markDamagedSlice(extent, offset);
         }
-        int lastBlockLength = SegmentFormat.isCompacted(extent.path()) ? 0 : (int) (length % DiskFile.BLOCK_SIZE);
+        if (SegmentFormat.isCompressed(extent.path()) && fileSize > length) {
+            // A repair since the snapshot has lengthened it.
+            files.setReplacement(
+                    SegmentFormat.parseSegmentIndex(extent.path()), new FileExtent(extent.path(), fileSize));
+        }
+        int lastBlockLength =
+                extent.path().startsWith(SegmentFormat.PATH_PREFIX) ? (int) (length % DiskFile.BLOCK_SIZE) : 0;
         if (lastBlockLength > 0) {
             long unreadableBlockCount = window.getUnreadableBlockCount();
             ByteBuffer lastBlock = readBytes(window, extent.path(), length - lastBlockLength, lastBlockLength);

@@ -104,7 +104,8 @@ public final class SegmentCompactor {
             }
             isPurging = true;
         } else {
-            worker.submit(new RewriteTask(entry.getKey(), entry.getValue(), 0, this::compactNextSegment));
+            worker.submit(
+                    new RewriteTask(entry.getKey(), entry.getValue(), /* purgedBytes= */ 0, this::compactNextSegment));
         }
     }
 
@@ -115,11 +116,12 @@ public final class SegmentCompactor {
             return;
         }
         long segmentIndex = purgedSegments.getSegmentIndex();
+        long purgedBytes = store.getSegments().getPurgedBytes(segmentIndex);
         Runnable resume = () -> isPurging = true;
         Worker.Task listing = purgedSegments.continueListing(
                 locators -> {
                     if (!isAborted) {
-                        worker.submit(new RewriteTask(segmentIndex, locators, PurgedSegments.SPARE_BYTES, resume));
+                        worker.submit(new RewriteTask(segmentIndex, locators, purgedBytes, resume));
                     }
                 },
                 position -> {
@@ -138,56 +140,84 @@ public final class SegmentCompactor {
         private final long segmentIndex;
         private final LongArrayList locators;
         private final @Nullable FileExtent source;
-        private final int spareBytes;
+        private final long purgedBytes;
         private final Runnable onRewritten;
         private @Nullable FileExtent result;
         private final MessageBatch batch = new MessageBatch(disk, config.segmentSize(), MESSAGES_PER_READ);
 
-        RewriteTask(long segmentIndex, LongArrayList locators, int spareBytes, Runnable onRewritten) {
-            this.spareBytes = spareBytes;
+        /** {@code purgedBytes} is 0 for a reclaimed segment. */
+        RewriteTask(long segmentIndex, LongArrayList locators, long purgedBytes, Runnable onRewritten) {
+            this.purgedBytes = purgedBytes;
             this.onRewritten = onRewritten;
             this.segmentIndex = segmentIndex;
             this.locators = locators;
-            this.source = store.findCompactedFile(segmentIndex);
+            this.source = store.files.findReplacement(segmentIndex);
         }
 
         @Override
         public void run() {
             long[] sortedLocators = locators.longStream().sorted().distinct().toArray();
+            boolean isCompressed = purgedBytes > 0 && purgedSegments.compressesFiles;
             FileExtent file = new FileExtent(
-                    SegmentFormat.getCompactedPath(logIndex, segmentIndex),
-                    CompactedSegmentWriter.computeFileLength(sortedLocators) + spareBytes);
-            // The retained records of a closed day only become fewer, so an equal length means equal records.
-            if (source != null
-                    && (source.length() == file.length() || source.path().equals(file.path()))) {
+                    SegmentFormat.getCompactedPath(logIndex, segmentIndex, isCompressed),
+                    CompactedSegmentWriter.computeFileLength(sortedLocators)
+                            + (purgedBytes > 0 ? PurgedSegments.SPARE_BYTES : 0));
+            if (source != null && isSourceAsGood(source, file)) {
                 result = source;
-            } else if (tryWriteFile(file, sortedLocators)) {
-                disk.syncDirectory(SegmentFormat.DIRECTORY);
-                result = file;
-            } else {
+                return;
+            }
+            result = isCompressed ? writeCompressedFile(file.path(), sortedLocators) : writeFile(file, sortedLocators);
+            if (result == null) {
                 disk.deleteFile(file.path());
+            } else {
+                disk.syncDirectory(SegmentFormat.DIRECTORY);
             }
         }
 
-        /** Returns false if a record is damaged. */
-        private boolean tryWriteFile(FileExtent file, long[] sortedLocators) {
-            RecordFormat format = new RecordFormat();
-            UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
+        /** The retained records of a closed day only become fewer, so an equal length means equal records. */
+        private boolean isSourceAsGood(FileExtent current, FileExtent file) {
+            return current.path().equals(file.path())
+                    || (SegmentFormat.isCompressed(current.path())
+                            ? purgedBytes == 0 && current.length() <= file.length()
+                            : current.length() == file.length());
+        }
+
+        /** Returns null if a record is damaged. */
+        private @Nullable FileExtent writeFile(FileExtent file, long[] sortedLocators) {
             try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, file.path())) {
                 writer.writeIndex(segmentIndex, sortedLocators);
-                for (int start = 0; start < sortedLocators.length; start += MESSAGES_PER_READ) {
-                    readBatch(sortedLocators, start);
-                    if (batch.isDamaged()) {
-                        return false;
-                    }
-                    for (int i = 0; i < batch.getMessageCount(); i++) {
-                        format.encodeRecord(record, sortedLocators[start + i], batch.getBuffer(), batch.getOffset(i));
-                        writer.onRecord(sortedLocators[start + i], record, 0);
-                    }
+                if (!tryReadRecords(sortedLocators, writer)) {
+                    return null;
                 }
                 writer.finishFile(file.length());
-                return true;
+                return file;
             }
+        }
+
+        /** Returns null if a record is damaged. */
+        private @Nullable FileExtent writeCompressedFile(String path, long[] sortedLocators) {
+            RecordSet keptRecords = new RecordSet();
+            return tryReadRecords(sortedLocators, keptRecords)
+                    ? new FileExtent(
+                            path,
+                            new CompressedSegmentWriter(disk, config).writeRecords(path, segmentIndex, keptRecords, 0))
+                    : null;
+        }
+
+        private boolean tryReadRecords(long[] sortedLocators, RecordHandler handler) {
+            RecordFormat format = new RecordFormat();
+            UnsafeBuffer record = new UnsafeBuffer(new byte[RecordFormat.MAX_SIZE]);
+            for (int start = 0; start < sortedLocators.length; start += MESSAGES_PER_READ) {
+                readBatch(sortedLocators, start);
+                if (batch.isDamaged()) {
+                    return false;
+                }
+                for (int i = 0; i < batch.getMessageCount(); i++) {
+                    format.encodeRecord(record, sortedLocators[start + i], batch.getBuffer(), batch.getOffset(i));
+                    handler.onRecord(sortedLocators[start + i], record, 0);
+                }
+            }
+            return true;
         }
 
         private void readBatch(long[] sortedLocators, int start) {
@@ -207,8 +237,9 @@ public final class SegmentCompactor {
                 // The segment stays as it is, and the next snapshot compacts it.
                 hasSkippedSegment = true;
                 store.markDamagedRecord(batch.getDamagedLocator());
-            } else {
-                store.setCompactedFile(segmentIndex, result);
+            } else if (!result.equals(source)) {
+                store.files.setReplacement(segmentIndex, result);
+                store.files.setDroppedBytes(segmentIndex, purgedBytes);
             }
             onRewritten.run();
         }

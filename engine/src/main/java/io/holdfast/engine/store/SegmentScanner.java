@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** Finds the damage and the intact records in segment files. It blocks, and an instance belongs to one worker. */
 public final class SegmentScanner {
@@ -13,33 +14,40 @@ public final class SegmentScanner {
     private final int segmentSize;
     private final int sliceSize;
     private final RecordFormat format = new RecordFormat();
-    private final FileWindow records;
+    private final SegmentWindow records;
     private final FileWindow index;
     private long listFailureCount;
+    private boolean hasCorruptBlock;
     private OptionalLong paddingOffset = OptionalLong.empty();
 
     public SegmentScanner(Disk disk, StoreConfig config) {
         this.disk = disk;
         this.segmentSize = config.segmentSize();
         this.sliceSize = config.writeSize();
-        this.records = new FileWindow(disk, sliceSize);
+        this.records = new SegmentWindow(disk, config);
         this.index = new FileWindow(disk, sliceSize);
     }
 
     /**
      * Checks the slice of {@code extent} at {@code offset}, a multiple of the write size, in the file at {@code path}.
-     * In a compacted file, a slice stands for the same share of the records.
+     * In a compacted file, a slice stands for the same share of the records. See {@link SegmentFormat#getContentLength}.
      */
     public boolean isSliceIntact(FileExtent extent, String path, long offset) {
         long segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
-        long endOffset = Math.min(offset + sliceSize, extent.length());
+        boolean isCompressed = SegmentFormat.isCompressed(extent.path());
+        long endOffset = Math.min(offset + sliceSize, isCompressed ? segmentSize : extent.length());
         paddingOffset = OptionalLong.empty();
-        selectFile(path);
-        if (offset == 0 && !hasHeader(segmentIndex)) {
+        index.selectFile(path);
+        records.selectFile(path, isCompressed);
+        hasCorruptBlock = isCompressed
+                && (!records.areBlocksIntact(segmentIndex, offset, endOffset)
+                        || records.getFileSize() < extent.length());
+        if (hasCorruptBlock || (offset == 0 && !hasHeader(segmentIndex))) {
             return false;
         }
         if (SegmentFormat.isCompacted(extent.path())) {
-            return areEntriesIntact(offset, endOffset, extent.length()) && index.getFileSize() >= extent.length();
+            return isCompressed
+                    || (areEntriesIntact(offset, endOffset, extent.length()) && index.getFileSize() >= extent.length());
         }
         long segmentStart = segmentIndex * segmentSize;
         long gapPosition =
@@ -48,7 +56,29 @@ public final class SegmentScanner {
         if (gapOffset < endOffset && isPadding(gapOffset)) {
             paddingOffset = OptionalLong.of(gapOffset);
         }
-        return (gapOffset >= endOffset || paddingOffset.isPresent()) && records.getFileSize() >= endOffset;
+        return (gapOffset >= endOffset || paddingOffset.isPresent())
+                && (isCompressed || records.getFileSize() >= endOffset);
+    }
+
+    /** Tells whether the last {@link #isSliceIntact} failed for a compressed file's own bytes, and not only for a missing record. */
+    public boolean hasCorruptBlock() {
+        return hasCorruptBlock;
+    }
+
+    /** Copies the slice at {@code offset} of an uncompressed segment into {@code target}, or returns false if it is damaged. */
+    boolean readSlice(FileExtent extent, long offset, byte[] target) {
+        boolean isIntact = isSliceIntact(extent, extent.path(), offset);
+        if (isIntact) {
+            // The window still holds the verified bytes.
+            records.readPlainBytes(target, offset);
+        }
+        return isIntact;
+    }
+
+    /** Checks a part of a compressed file without decompressing it. */
+    boolean areBlocksIntact(String path, long segmentIndex, long offset, long endOffset) {
+        records.selectFile(path, /* isFileCompressed= */ true);
+        return records.areBlocksIntact(segmentIndex, offset, endOffset);
     }
 
     /** Returns the start of the zeros that the last {@link #isSliceIntact} took for padding. See {@link ReportStore#checkPadding}. */
@@ -58,18 +88,19 @@ public final class SegmentScanner {
 
     /** Returns a count that rises with each I/O error other than a bad block. What such an error hides is not known to be damaged. */
     long getReadFailureCount() {
-        return listFailureCount
-                + records.getUnreadableBlockCount()
-                - records.getBadBlockCount()
-                + index.getUnreadableBlockCount()
-                - index.getBadBlockCount();
+        return listFailureCount + records.getReadFailureCount() + index.getReadFailureCount();
     }
 
     /** Passes on the intact records that overlap {@code range}, from every local file of its segment. */
     void readLocalRecords(PositionRange range, RecordHandler handler) {
+        readLocalRecords(range, _ -> true, handler);
+    }
+
+    /** Reads only the files whose paths {@code isUsable} accepts. */
+    void readLocalRecords(PositionRange range, Predicate<String> isUsable, RecordHandler handler) {
         for (String name : listFileNames()) {
             String path = SegmentFormat.DIRECTORY + "/" + name;
-            if (SegmentFormat.parseSegmentIndex(path) == range.start() / segmentSize) {
+            if (SegmentFormat.parseSegmentIndex(path) == range.start() / segmentSize && isUsable.test(path)) {
                 readRecords(path, range, handler);
             }
         }
@@ -77,8 +108,13 @@ public final class SegmentScanner {
 
     /** Passes on the intact records of one file that overlap {@code range}. */
     void readRecords(String path, PositionRange range, RecordHandler handler) {
-        selectFile(path);
-        if (SegmentFormat.isCompacted(path) && !isUncompacted(path)) {
+        readRecords(path, path, range, handler);
+    }
+
+    /** Reads a file at {@code path} that will get the name {@code finalPath}. */
+    void readRecords(String finalPath, String path, PositionRange range, RecordHandler handler) {
+        selectFile(finalPath, path);
+        if (SegmentFormat.isCompacted(path) && !records.isCompressed() && !isUncompacted(path)) {
             scanEntries(range, handler);
         } else {
             scanRecords(range, handler);
@@ -87,7 +123,7 @@ public final class SegmentScanner {
 
     /** Tells whether a record follows the header, as in a compacted file that was restored from an earlier backup. */
     boolean isUncompacted(String path) {
-        selectFile(path);
+        selectFile(path, path);
         long position = SegmentFormat.parseSegmentIndex(path) * segmentSize + SegmentFormat.HEADER_SIZE;
         return format.findRecord(records.getBuffer(), records.loadBytes(SegmentFormat.HEADER_SIZE), position)
                 != RecordFormat.NO_RECORD;
@@ -102,8 +138,10 @@ public final class SegmentScanner {
         }
     }
 
-    private void selectFile(String path) {
-        records.selectFile(path);
+    /** An operator may have restored a compressed or compacted file from a backup that has the segment in another format. */
+    private void selectFile(String finalPath, String path) {
+        records.selectFile(path, !finalPath.startsWith(SegmentFormat.PATH_PREFIX));
+        records.detectFormat(finalPath);
         index.selectFile(path);
     }
 

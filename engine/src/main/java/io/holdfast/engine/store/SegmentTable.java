@@ -42,6 +42,15 @@ public final class SegmentTable {
         return header.getValue(0, RECLAIM_POSITION);
     }
 
+    public int getSegmentSize() {
+        return segmentSize;
+    }
+
+    /** Tells whether every record from {@code position} on is kept, and is missed by a repair that knows no locator of it. */
+    public boolean isDenseFrom(long position) {
+        return position >= getReclaimPosition() && hasFixedEnd(position / segmentSize);
+    }
+
     public boolean isReclaiming() {
         return header.getValue(0, STARTED_PASS) != header.getValue(0, FINISHED_PASS);
     }

@@ -41,7 +41,7 @@ public final class SliceReader {
                         new PositionRange(range.start(), tailEnd),
                         (locator, sessionId) -> scan.purgedSessionIds.put(locator, (int) sessionId));
         long segmentIndex = range.start() / segmentSize;
-        List<String> paths = List.of(store.getPath(segmentIndex), store.getPath(segmentIndex + 1));
+        List<String> paths = List.of(store.files.getPath(segmentIndex), store.files.getPath(segmentIndex + 1));
         return () -> readRecords(scan, paths, tailPosition, tailBytes);
     }
 

@@ -1,16 +1,26 @@
 package io.holdfast.engine.store;
 
 import io.holdfast.platform.FileExtent;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to collect the records of a damaged slice: which ones the state needs, and which have been found. */
 final class SliceRepair {
     final long slice;
     final PositionRange range;
-    final @Nullable FileExtent compactedFile;
+    /** The compressed or compacted file, which is repaired whole. */
+    final @Nullable FileExtent replacement;
+
+    final boolean isCompacted;
+    final List<PositionRange> lostRanges = new ArrayList<>();
     final RecordSet records = new RecordSet();
 
     private final ReportStore store;
@@ -22,11 +32,21 @@ final class SliceRepair {
     private final @Nullable RetainedRecords references;
     private final LongArrayList scannedLocators = new LongArrayList();
     private final long[] purgedLocators;
+    private final Predicate<String> isUsableFile;
+
+    /** What the memory tail has of a compressed segment, by position. */
+    private final Map<Long, byte[]> tailPieces = new TreeMap<>();
+
+    private final int tailStepSize;
+    private long tailPosition;
     private long[] missingLocators = {};
     private int foundLocatorCount;
 
     /** The records that are still missing before it are lost on every member. */
     private long searchPosition;
+
+    /** The dense range has no gap from {@link #searchPosition} up to it. */
+    private long gapPosition;
 
     private boolean hasFetchedRecord;
 
@@ -37,39 +57,56 @@ final class SliceRepair {
         this.store = store;
         this.slice = slice;
         this.reclaimPass = segments.countFreeingPasses();
-        this.compactedFile = store.findCompactedFile(slice / config.segmentSize());
-        this.range = compactedFile == null
+        this.replacement = store.files.findReplacement(slice / config.segmentSize());
+        this.isCompacted = replacement != null && SegmentFormat.isCompacted(replacement.path());
+        this.isUsableFile = store.selectUsableFiles(slice / config.segmentSize());
+        this.tailStepSize = config.writeSize();
+        this.tailPosition = (replacement == null || isCompacted) ? segmentEnd : segmentStart;
+        this.range = replacement == null
                 ? new PositionRange(slice, Math.min(slice + config.writeSize(), segments.getEndPosition()))
                 : new PositionRange(segmentStart, segmentEnd);
         this.firstRecordPosition = Math.max(range.start(), segmentStart + SegmentFormat.HEADER_SIZE);
+        // A record starts at the last position with room for the longest one, if the previous record ends there.
         this.denseRange = new PositionRange(
                 Math.max(firstRecordPosition, segments.getReclaimPosition()),
-                Math.min(range.end(), segmentEnd - RecordFormat.MAX_SIZE));
-        boolean isDense = range.start() >= segments.getReclaimPosition() && range.end() == denseRange.end();
+                Math.min(range.end(), segmentEnd - RecordFormat.MAX_SIZE + 1));
+        boolean isDense = segments.isDenseFrom(range.start())
+                || (range.start() >= segments.getReclaimPosition() && range.end() == denseRange.end());
         this.purgedLocators = store.getPurgedRecords().listLocators(range);
         this.references = isDense ? null : scanFactory.createScan(range);
     }
 
     /** Does a bounded step, and returns true once the referenced records are known. */
     boolean scanReferences() {
+        tailPosition = Math.max(tailPosition, store.getTailPosition());
+        if (tailPosition < range.end()) {
+            long endPosition = Math.min(range.end(), tailPosition + tailStepSize + RecordFormat.MAX_SIZE);
+            tailPieces.put(tailPosition, store.copyTail(tailPosition, endPosition));
+            tailPosition += tailStepSize;
+            return false;
+        }
         return references == null || references.scanLocators(scannedLocators::addLong);
     }
 
     /** Runs on the scanner's worker. */
     void readLocalRecords(SegmentScanner scanner) {
-        if (compactedFile == null) {
-            scanner.readLocalRecords(range, records);
-        } else if (scanner.isUncompacted(compactedFile.path())) {
+        if (replacement == null || !isCompacted) {
+            scanner.readLocalRecords(range, isUsableFile, records);
+            tailPieces.forEach((position, bytes) -> RecordSource.scanBytes(new UnsafeBuffer(bytes), position, records));
+            tailPieces.clear();
+        } else if (scanner.isUncompacted(replacement.path())) {
             missingLocators = scannedLocators.longStream().sorted().toArray();
-            scanner.readRecords(compactedFile.path(), range, this::addRecordIfNeeded);
+            scanner.readRecords(replacement.path(), range, this::addRecordIfNeeded);
         } else {
-            scanner.readRecords(compactedFile.path(), range, records);
+            scanner.readRecords(replacement.path(), range, records);
         }
         missingLocators = scannedLocators
                 .longStream()
                 .filter(locator -> !records.hasRecord(locator))
                 .sorted()
                 .toArray();
+        // The first search passes up to a whole segment of records, which would stall the event loop.
+        advanceToGap();
     }
 
     void addRecords(byte[] encodedRecords) {
@@ -78,7 +115,7 @@ final class SliceRepair {
 
     /** A compacted file has no room for the reclaimed records that a peer or a backup may still hold. */
     private void addRecordIfNeeded(long locator, DirectBuffer buffer, int offset) {
-        if (compactedFile == null
+        if (!isCompacted
                 ? range.overlapsRecord(locator)
                 : Arrays.binarySearch(missingLocators, locator) >= 0
                         || (Locator.getPosition(locator) >= denseRange.start()
@@ -92,6 +129,7 @@ final class SliceRepair {
     /** Continues after {@code lostRange}, of which every peer has supplied all that it has. */
     void skipRange(PositionRange lostRange) {
         searchPosition = lostRange.end();
+        lostRanges.add(lostRange);
     }
 
     boolean hasLostRecord() {
@@ -112,21 +150,25 @@ final class SliceRepair {
         if (foundLocatorCount < missingLocators.length) {
             return describeRecord(Locator.getPosition(missingLocators[foundLocatorCount]));
         }
-        long gapPosition = Math.max(denseRange.start(), searchPosition);
-        for (long previousPosition = -1; previousPosition < gapPosition; ) {
-            previousPosition = gapPosition;
-            gapPosition = PurgedRecords.skipRecords(purgedLocators, records.findGap(gapPosition));
-        }
+        advanceToGap();
         return gapPosition < denseRange.end() ? describeRecord(gapPosition) : null;
     }
 
     /** Returns whether an uncompacted slice has bytes that are neither records nor padding. */
     boolean isSparse() {
-        if (compactedFile != null) {
+        if (isCompacted) {
             return false;
         }
-        long gapPosition = records.findGap(firstRecordPosition);
-        return gapPosition < range.end() && (gapPosition <= denseRange.end() || records.hasRecordAfter(gapPosition));
+        long firstGap = records.findGap(firstRecordPosition);
+        return firstGap < range.end() && (firstGap < denseRange.end() || records.hasRecordAfter(firstGap));
+    }
+
+    private void advanceToGap() {
+        gapPosition = Math.max(gapPosition, Math.max(denseRange.start(), searchPosition));
+        for (long previousPosition = -1; previousPosition < gapPosition; ) {
+            previousPosition = gapPosition;
+            gapPosition = PurgedRecords.skipRecords(purgedLocators, records.findGap(gapPosition));
+        }
     }
 
     private MissingRecord describeRecord(long position) {

@@ -107,16 +107,16 @@ public final class StoreRepairer {
         };
         missingRecord = null;
         phase = Phase.WRITING;
-        if (current.compactedFile == null && !current.records.hasReadFailure()) {
+        if (!current.isCompacted && !current.records.hasReadFailure()) {
             target.store.extendSegment(current.slice / config.segmentSize(), postpone);
         } else {
             postpone.run();
         }
     }
 
-    /** Gives up on the missing record until its slice has its next turn, which reads a compacted file whole again. */
+    /** Gives up on the missing record until its slice has its next turn, which reads a compressed or compacted file whole again. */
     public void postponeRepair(long nowNs) {
-        long fileLength = repair == null || repair.compactedFile == null ? 0 : repair.compactedFile.length();
+        long fileLength = repair == null || repair.replacement == null ? 0 : repair.replacement.length();
         pacer.pause(RETRY_DELAY_NS + TimeUnit.SECONDS.toNanos(fileLength) / IoPacer.SCRUB_BYTES_PER_SECOND, nowNs);
         endRepair();
     }
@@ -159,17 +159,23 @@ public final class StoreRepairer {
             return;
         }
         Consumer<Boolean> onWritten = isReadable -> finishRepair(store, current, isReadable);
-        FileExtent compactedFile = current.compactedFile;
+        FileExtent replacement = current.replacement;
         if (current.hasLostRecord()) {
             // A peer accepts a compacted file only without damage, so that is written once in any case.
-            boolean isFirstLoss = store.damagedSlices.markLostRecord(current.slice);
-            if (!current.hasFetchedRecord() && !(isFirstLoss && compactedFile != null)) {
+            boolean isFirstLoss = store.damagedSlices.markLostRecord(current.slice, current.lostRanges);
+            if (!current.hasFetchedRecord() && !(isFirstLoss && replacement != null)) {
                 extendFileAndPostpone();
                 return;
             }
         }
-        if (compactedFile != null) {
-            compactionWorker.submit(new ResultTask<>(() -> replaceFile(compactedFile, current.records), onWritten));
+        if (replacement != null) {
+            compactionWorker.submit(new ResultTask<>(() -> replaceFile(replacement, current.records), length -> {
+                long segmentIndex = current.slice / config.segmentSize();
+                if (length > replacement.length() && store.isCurrentFile(segmentIndex, replacement)) {
+                    store.files.setReplacement(segmentIndex, new FileExtent(replacement.path(), length));
+                }
+                onWritten.accept(length > 0);
+            }));
         } else if (!store.tryRewriteSlice(current.range, current.records, patcher, onWritten)) {
             endRepair();
         }
@@ -204,21 +210,31 @@ public final class StoreRepairer {
         missingRecord = null;
     }
 
-    /** Runs on the worker, and returns false if the new file is unreadable. It keeps the path and the length under which the snapshot lists it. */
-    private boolean replaceFile(FileExtent file, RecordSet records) {
+    /**
+     * Runs on the worker, and returns the new file's length, or 0 if that is unreadable. It keeps the path and the length under which
+     * the snapshot lists it. Only a compressed file can grow, if it has regained records or another library version has written it.
+     */
+    private long replaceFile(FileExtent file, RecordSet records) {
         Disk disk = environment.getDisk();
-        try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, TEMPORARY_PATH)) {
-            writer.writeIndex(SegmentFormat.parseSegmentIndex(file.path()), records.getLocators());
-            records.forEachRecord(writer);
-            writer.finishFile(file.length());
+        long segmentIndex = SegmentFormat.parseSegmentIndex(file.path());
+        long length = file.length();
+        if (SegmentFormat.isCompressed(file.path())) {
+            length = new CompressedSegmentWriter(disk, config)
+                    .writeRecords(TEMPORARY_PATH, segmentIndex, records, length);
+        } else {
+            try (CompactedSegmentWriter writer = new CompactedSegmentWriter(disk, config, TEMPORARY_PATH)) {
+                writer.writeIndex(segmentIndex, records.getLocators());
+                records.forEachRecord(writer);
+                writer.finishFile(length);
+            }
         }
         try (DiskFile written = disk.openDirectFile(TEMPORARY_PATH)) {
             written.read(ByteBuffer.allocate(DiskFile.BLOCK_SIZE), 0);
         } catch (UncheckedIOException e) {
-            return false;
+            return 0;
         }
         disk.renameFile(TEMPORARY_PATH, file.path());
         disk.syncDirectory(SegmentFormat.DIRECTORY);
-        return true;
+        return length;
     }
 }

@@ -37,9 +37,6 @@ public final class ArchiveService {
     private static final int MAX_PENDING_READ_COUNT = 16;
     private static final int MAX_ZONE_DIFFERENCE_DAYS = 2;
 
-    /** What is assumed of a day that is not yet compressed. journal/decisions/archive.md has the measured ratio. */
-    private static final int ASSUMED_COMPRESSION_RATIO = 3;
-
     /** A closed day, with the size of this matcher's file. The flags are those of ClosedDayInfo. */
     public record DayInfo(
             ArchiveFile file,
@@ -79,7 +76,7 @@ public final class ArchiveService {
         directory = new ArchiveDirectory(environment);
         peers = new ArchivePeers(
                 environment.getClock(), matcherIndex, config.matchers().size(), retiredSet, this::serveBlock);
-        BlockSource encoder = engine.getArchive()::encodeBlock;
+        BlockSource encoder = new ReadAheadSource(engine.getArchive()::encodeBlock, engine.getArchive()::countBlocks);
         writer = new ArchiveWriter(
                 environment,
                 directory,
@@ -285,11 +282,11 @@ public final class ArchiveService {
     private void planFiles(ClosedDays days) {
         int completeCount = days.getSealedCount();
         requiredBytes = 0;
-        openDayBytes = days.measureStoreBytes(days.getClosedCount()) / ASSUMED_COMPRESSION_RATIO;
+        openDayBytes = engine.getArchive().estimateFileBytes(days.getClosedCount());
         for (int dayNumber = days.getRemovedCount(); dayNumber < days.getClosedCount(); dayNumber++) {
             DayId day = days.getDayId(dayNumber);
             ArchiveFile file = directory.getFiles().get(day);
-            long size = file == null ? days.measureStoreBytes(dayNumber) / ASSUMED_COMPRESSION_RATIO : file.size();
+            long size = file == null ? engine.getArchive().estimateFileBytes(dayNumber) : file.size();
             requiredBytes += size;
             if (file == null && dayNumber < days.getSealedCount()) {
                 if (!days.needsDate(dayNumber)) {

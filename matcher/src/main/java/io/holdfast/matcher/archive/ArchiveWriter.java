@@ -27,7 +27,12 @@ final class ArchiveWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveWriter.class);
 
     /** Of compressed blocks, for which about five times as much is read. See journal/decisions/archive.md. */
-    private static final long BYTES_PER_SECOND = 1536 * 1024;
+    private static final long MIN_BYTES_PER_SECOND = 1536 * 1024;
+
+    private static final long MAX_BYTES_PER_SECOND = 32 << 20;
+
+    /** A file that would take longer at the lowest rate is written faster. */
+    private static final long TARGET_DURATION_S = 150;
 
     private static final long MISSING_BLOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FAILED_WRITE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
@@ -58,7 +63,7 @@ final class ArchiveWriter {
         this.directory = directory;
         this.source = source;
         this.counters = counters;
-        this.pacer = new IoPacer(environment, BYTES_PER_SECOND);
+        this.pacer = new IoPacer(environment, MAX_BYTES_PER_SECOND);
     }
 
     /** {@code file} has its expected size. A file that is being written already is ignored. */
@@ -190,7 +195,14 @@ final class ArchiveWriter {
         }
 
         private void writeBlock(@Nullable ArchiveBlock block, BlockAddress next, boolean endsPass) {
-            pacer.onTransferred(next.expectedOffset() - address.expectedOffset(), clock.getNanoTime());
+            // The size of a file that only the peers have is unknown, so that is sped up as it grows.
+            long bytesPerSecond = Math.clamp(
+                    Math.max(file.size(), next.expectedOffset()) / TARGET_DURATION_S,
+                    MIN_BYTES_PER_SECOND,
+                    MAX_BYTES_PER_SECOND);
+            pacer.onTransferred(
+                    (next.expectedOffset() - address.expectedOffset()) * MAX_BYTES_PER_SECOND / bytesPerSecond,
+                    clock.getNanoTime());
             // A gap must not replace a block that may become readable again.
             boolean isImprovement =
                     addedBytes > 0 && (!isRepair || directory.getReadErrorCount() == startReadErrorCount);

@@ -174,7 +174,8 @@ public final class BudgetMonitor {
         return new StorageDemand(
                 venue.getUsedStateBytes() + EXCESS_MEMORY_WEIGHT * excessBytes,
                 venue.estimateImageBytes(),
-                counters.storeBytes() + venue.estimateOpenAttributeBytes(),
+                venue.getStoreSizes().getRequiredBytes() + venue.estimateOpenAttributeBytes(),
+                venue.getStoreSizes().estimateGrowthRatio(),
                 limits.closedDayBytes().getAsLong(),
                 limits.openDayBytes().getAsLong(),
                 counters.restingOrderCount(),
@@ -227,11 +228,11 @@ public final class BudgetMonitor {
         restrictFirms(
                 restrictedFirms,
                 diskFraction,
-                diskFraction - expected.computeDiskFractionOf(budget),
+                Math.max(0, diskFraction - expected.computeDiskFractionOf(budget)),
                 id -> sessions.estimateStoreBytes(id)
                         + 2 * sessions.estimateMemoryBytes(id)
                         + sessions.getRestingOrderCount(id) * StorageDemand.CANCEL_REPORT_BYTES,
-                engine.getVenue()::getPurgedStoreBytes);
+                engine.getVenue().getStoreSizes()::getPurgedBytes);
         return restrictedFirms;
     }
 

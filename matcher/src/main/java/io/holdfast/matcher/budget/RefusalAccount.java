@@ -47,6 +47,7 @@ final class RefusalAccount {
 
     private StorageDemand projectDemand(StorageDemand demand) {
         return demand.addResponses(
-                memoryBytes / FairShare.REFUSALS_TO_FREE_RATIO, storeBytes / FairShare.REFUSALS_TO_FREE_RATIO);
+                memoryBytes / FairShare.REFUSALS_TO_FREE_RATIO,
+                (long) (storeBytes * demand.reportGrowthRatio()) / FairShare.REFUSALS_TO_FREE_RATIO);
     }
 }

@@ -5,12 +5,13 @@ import io.holdfast.protocol.Messages;
 
 /**
  * The sizes of the replicated state, and what a matcher needs for them. {@code reportBytes} includes the fields that the last reports of the
- * resting orders will repeat.
+ * resting orders will repeat. {@code reportGrowthRatio} is what a byte like the latest ones adds to it, after compression.
  */
 record StorageDemand(
         long stateBytes,
         long imageBytes,
         long reportBytes,
+        double reportGrowthRatio,
         long closedArchiveBytes,
         long openArchiveBytes,
         long restingOrderCount,
@@ -63,24 +64,25 @@ record StorageDemand(
     }
 
     /**
-     * Returns the expected size plus the part of the reserve that the free space does not exempt. The sum reaches {@code budget}
+     * Returns the required size plus the part of the reserve that the free space does not exempt. The sum reaches {@code budget}
      * exactly when the whole reserve no longer fits.
      */
     StorageSize estimateUsage(StorageSize budget) {
-        StorageSize expected = estimateExpectedSize();
+        StorageSize required = estimateRequiredSize();
         long maxBytes = estimateMaxSize().diskBytes();
         double exemptBytes = RESERVE_TO_FREE_RATIO * ((double) budget.diskBytes() - maxBytes);
         return new StorageSize(
-                expected.memoryBytes(), Math.clamp((long) (maxBytes - exemptBytes), expected.diskBytes(), maxBytes));
+                required.memoryBytes(), Math.clamp((long) (maxBytes - exemptBytes), required.diskBytes(), maxBytes));
     }
 
-    /** Returns the demand after responses that take {@code memoryBytes} of the state and {@code storeBytes} of the report store. */
+    /** Returns the demand after responses that take {@code memoryBytes} of the state and {@code storeBytes} of the report store's files. */
     StorageDemand addResponses(long memoryBytes, long storeBytes) {
         double imageRatio = Math.min(1, (double) imageBytes / Math.max(1, stateBytes));
         return new StorageDemand(
                 stateBytes + memoryBytes,
                 imageBytes + (long) (memoryBytes * imageRatio),
                 reportBytes + storeBytes,
+                reportGrowthRatio,
                 closedArchiveBytes,
                 openArchiveBytes + storeBytes / REPORT_TO_ARCHIVE_RATIO,
                 restingOrderCount,

@@ -21,8 +21,8 @@ class StorageDemandTest {
     /** The sizes of docs/storage.md, for 2 million resting orders and five days of reports. */
     @Test
     void ordinaryWeekNeedsNoQuotaOnRecommendedHost() {
-        StorageSize usage =
-                new StorageDemand(1200 * MIB, 1200 * MIB, 5 * 1250 * MIB, 0, 0, 2_000_000, LOG_SIZES).estimateMaxSize();
+        StorageSize usage = new StorageDemand(1200 * MIB, 1200 * MIB, 5 * 1250 * MIB, 1, 0, 0, 2_000_000, LOG_SIZES)
+                .estimateMaxSize();
         StorageSize budget = new StorageSize(
                 new HostShare(1, 0, StorageSettings.DEFAULT).computeMemoryBudget(4096 * MIB), 20_000_000_000L);
 
@@ -61,7 +61,7 @@ class StorageDemandTest {
     @CsvSource({"900, 2533", "3000, 3000"})
     void reservesTheLargerOfTheOpenDaysArchiveAndTheLongestFields(long openArchiveMib, long expectedReserveMib) {
         StorageDemand demand =
-                new StorageDemand(2000 * MIB, 800 * MIB, 4000 * MIB, 0, openArchiveMib * MIB, 2_000_000, LOG_SIZES);
+                new StorageDemand(2000 * MIB, 800 * MIB, 4000 * MIB, 1, 0, openArchiveMib * MIB, 2_000_000, LOG_SIZES);
 
         long reserveBytes = demand.estimateMaxSize().diskBytes()
                 - demand.estimateRequiredSize().diskBytes();
@@ -69,7 +69,18 @@ class StorageDemandTest {
         assertThat(reserveBytes).isCloseTo(expectedReserveMib * MIB, within(MIB));
     }
 
+    /** The sizes of journal/decisions/disk-budget.md, for 100 million requests and 2 million resting orders. */
+    @Test
+    void fullDayAndItsArchiveRestrictNoFirmOn16Gigabytes() {
+        StorageDemand demand =
+                new StorageDemand(1000 * MIB, 350 * MIB, 7000 * MIB, 0.35, 0, 4600 * MIB, 2_000_000, LOG_SIZES);
+        StorageSize budget = new StorageSize(Long.MAX_VALUE, 16_000_000_000L);
+
+        assertThat(demand.estimateExpectedSize().computeFractionOf(budget)).isBetween(0.85, 1.0);
+        assertThat(demand.estimateUsage(budget).computeFractionOf(budget)).isLessThan(0.8);
+    }
+
     private static StorageDemand createDemand(long restingOrderCount) {
-        return new StorageDemand(50 * MIB, 20 * MIB, 200 * MIB, 0, 0, restingOrderCount, LOG_SIZES);
+        return new StorageDemand(50 * MIB, 20 * MIB, 200 * MIB, 1, 0, 0, restingOrderCount, LOG_SIZES);
     }
 }

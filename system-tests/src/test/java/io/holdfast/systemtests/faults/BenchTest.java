@@ -109,6 +109,15 @@ class BenchTest {
     }
 
     @Test
+    void printsTheFiguresOfAFullDay(@TempDir Path directory) {
+        CommandRun run = SmallVenue.runCommand("bench full-day --day-requests 3000 --fault-time 60", directory);
+
+        assertThat(run.output())
+                .contains("full-day.disk_bytes_per_request ", "full-day.late.snapshot_s ", "full-day.archive_s ")
+                .contains("full-day.violations 0");
+    }
+
+    @Test
     void runsADayWithOldClOrdIdsWithoutGateways(@TempDir Path directory) {
         CommandRun run = SmallVenue.runCommand("bench matcher-day --uuids --warm-up 4 --day-requests 5000", directory);
 

@@ -86,8 +86,11 @@ final class BenchOptions {
     @Option(names = "--day-reports", paramLabel = "N", description = "Reports of a full day.")
     long dayReportCount = 9_000_000;
 
-    @Option(names = "--day-requests", paramLabel = "N", description = "Requests of the scenario matcher-day.")
-    long dayRequestCount = 300_000_000;
+    @Option(
+            names = "--day-requests",
+            paramLabel = "N",
+            description = "Requests of a day; by default 100 million in full-day, and 300 million in matcher-day.")
+    private @Nullable Long dayRequestCount;
 
     @Option(
             names = "--uuids",
@@ -164,7 +167,7 @@ final class BenchOptions {
             checkPositive("--snapshot-threshold", snapshotThresholdMib);
         }
         checkPositive("--day-reports", dayReportCount);
-        checkPositive("--day-requests", dayRequestCount);
+        checkPositive("--day-requests", getDayRequestCount(1));
         checkPositive("--mass-orders", massOrderCount);
         checkPositive("--flood-time in milliseconds", floodTime.toMillis());
         checkPositive("--flood-sessions", floodSessionCount);
@@ -192,6 +195,10 @@ final class BenchOptions {
             throw new CommandException("--fault-kinds is " + faultKinds + "; expected at least one of " + kinds);
         }
         return selectedKinds;
+    }
+
+    long getDayRequestCount(long defaultCount) {
+        return dayRequestCount == null ? defaultCount : dayRequestCount;
     }
 
     /** Returns how long the load takes to send {@code requestCount} requests, each of which causes a report or more. */

@@ -17,6 +17,7 @@ import java.util.List;
  * duplicates name ClOrdIDs of the day's start.
  */
 final class MatcherDayScenario {
+    private static final long DEFAULT_REQUEST_COUNT = 300_000_000;
     private static final int PART_COUNT = 6;
     private static final double PROBE_SHARE = 0.001;
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(30);
@@ -83,7 +84,7 @@ final class MatcherDayScenario {
     }
 
     private Checkpoint runPart(int part) {
-        long endCount = options.dayRequestCount * part / PART_COUNT;
+        long endCount = options.getDayRequestCount(DEFAULT_REQUEST_COUNT) * part / PART_COUNT;
         while (requestCount < endCount) {
             runPhase(options.getLoadTime(endCount - requestCount).plusMillis(1), PROBE_SHARE);
         }

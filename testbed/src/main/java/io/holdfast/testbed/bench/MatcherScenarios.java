@@ -23,7 +23,7 @@ final class MatcherScenarios {
     private static final String TERMINATE = "sigterm";
     private static final String SNAPSHOT = "snapshot";
     private static final Pattern SNAPSHOT_LINE =
-            Pattern.compile("Snapshot at entry \\d+ has .* starts after entry (\\d+)");
+            Pattern.compile("Snapshot at entry \\d+ has .* took (\\d+) ms; the log starts after entry (\\d+)");
     private static final int FOLLOWER_FAULT_KIND_COUNT = 3;
     private static final Duration HANDOVER_WINDOW = LeaderFault.KILL.getWindow();
     private static final Target HANDOVER_MS = Target.atMost(5);
@@ -109,9 +109,19 @@ final class MatcherScenarios {
         return SNAPSHOT_LINE
                 .matcher(cluster.readLog(matcher))
                 .results()
-                .mapToLong(line -> Long.parseLong(line.group(1)))
+                .mapToLong(line -> Long.parseLong(line.group(2)))
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns how long the last snapshot of {@code matcher} took, without its wait for a turn. */
+    static Duration readSnapshotDuration(TemporaryCluster cluster, NodeId matcher) {
+        return Duration.ofMillis(Long.parseLong(SNAPSHOT_LINE
+                .matcher(cluster.readLog(matcher))
+                .results()
+                .toList()
+                .getLast()
+                .group(1)));
     }
 
     private static long countSnapshots(TemporaryCluster cluster, NodeId matcher) {

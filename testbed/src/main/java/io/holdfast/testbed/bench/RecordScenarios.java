@@ -166,11 +166,15 @@ final class RecordScenarios {
     }
 
     private static void waitForLastDay(ClusterArchive archive, Predicate<ClusterArchive.Day> condition) {
+        waitForLastDay(archive, condition, TemporaryCluster.RECOVERY_TIMEOUT);
+    }
+
+    static void waitForLastDay(ClusterArchive archive, Predicate<ClusterArchive.Day> condition, Duration timeout) {
         BooleanSupplier isMet = () -> {
             Polling.sleepFor(ARCHIVE_POLL_INTERVAL);
             return condition.test(archive.listDays().getLast());
         };
-        if (!Polling.waitUntil(isMet, TemporaryCluster.RECOVERY_TIMEOUT)) {
+        if (!Polling.waitUntil(isMet, timeout)) {
             throw new CommandException("the closed day has not been archived");
         }
     }

@@ -34,7 +34,7 @@ final class RestartScenarios {
     private static final Target P99_RATIO = Target.atMost(1.5);
 
     /** The seconds from a matcher's start until its log, and until its engine, had caught up. */
-    private record Recovery(double majorityS, double leadS, LatencyWindow window) {}
+    record Recovery(double majorityS, double leadS, LatencyWindow window) {}
 
     private RestartScenarios() {}
 
@@ -136,7 +136,7 @@ final class RestartScenarios {
         return new ResourceUsage(cluster).readMetric(leader, "holdfast_" + name + "_bytes{resource=\"disk\"}");
     }
 
-    private static Recovery recoverMatcher(TemporaryCluster cluster, Steps steps, NodeId matcher) {
+    static Recovery recoverMatcher(TemporaryCluster cluster, Steps steps, NodeId matcher) {
         LatencyWindow untilDurable = steps.timeWindow(() -> {
             cluster.startNode(matcher);
             waitUntilDurable(cluster, matcher);

@@ -46,6 +46,7 @@ enum Scenario {
     RESTARTS(RestartScenarios::runRestarts),
     LAGGING_MATCHER(RestartScenarios::runLaggingMatcher),
     LONG_DAY(RestartScenarios::runLongDay),
+    FULL_DAY(FullDayScenario::runFullDay),
     MASS_OPERATIONS(PathScenarios::runMassOperations),
     PATHS(PathScenarios::runPaths),
     BACKUP(RecordScenarios::runBackup),
@@ -105,6 +106,7 @@ enum Scenario {
     boolean usesCommonCluster() {
         return this != MATCHER_RATE
                 && this != MATCHER_DAY
+                && this != FULL_DAY
                 && this != REFUSAL_COST
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA

@@ -9,6 +9,7 @@ import io.holdfast.control.Polling;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.loadgen.options.AuditSettings;
+import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.TemporaryCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,7 @@ final class StorageLimitScenario {
     private static final int RESTRICTED_PAUSE_COUNT = 3;
 
     // Lower bounds of what a request adds to the usage, which give the length of the load.
-    private static final int MIN_REQUEST_DISK_BYTES = 300;
+    private static final int MIN_REQUEST_DISK_BYTES = 90;
     private static final int MIN_REQUEST_MEMORY_BYTES = 80;
 
     /** The four busiest of 4,000 sessions ask for every message. */
@@ -52,15 +53,20 @@ final class StorageLimitScenario {
     private StorageLimitScenario(Bench bench, Figures figures) {
         this.bench = bench;
         this.figures = figures;
-        cluster = bench.replaceCluster(
-                /* learnerCount= */ 0,
-                newCluster -> writeFiles(newCluster.getNodes().getClusterFile(), bench.options));
+        cluster = startCluster(bench);
         usage = new ResourceUsage(cluster);
         faults = new LeaderFaultScenarios(bench);
     }
 
     static void runStorageLimit(Bench bench, Figures figures) {
         new StorageLimitScenario(bench, figures).measureLoad();
+    }
+
+    /** Starts a cluster with ISINs, and with a disk budget of 16 GB unless an option sets a budget. */
+    static TemporaryCluster startCluster(Bench bench) {
+        return bench.replaceCluster(
+                /* learnerCount= */ 0,
+                newCluster -> writeFiles(newCluster.getNodes().getClusterFile(), bench.options));
     }
 
     private void measureLoad() {
@@ -93,28 +99,29 @@ final class StorageLimitScenario {
         }
         waitUntil(steps, () -> readRestrictedSessionCount() > 0);
         Instant restrictionTime = Instant.now();
-        addStorageFigures(figures.createGroup("first_restriction"));
+        addStorageFigures(figures.createGroup("first_restriction"), cluster);
         for (int index = 0; index < RESTRICTED_PAUSE_COUNT; index++) {
             trials.add(faults.runValidTrial(steps, LeaderFault.PAUSE));
             Polling.sleepUntil(restrictionTime.plus(
                     bench.options.duration.multipliedBy(index + 1L).dividedBy(RESTRICTED_PAUSE_COUNT)));
         }
-        addStorageFigures(figures.createGroup("end"));
+        addStorageFigures(figures.createGroup("end"), cluster);
         if (!steps.getLoad().isTimed() || readRestrictedSessionCount() == 0) {
             figures.markInvalid("the load or the restriction ended before --duration");
         }
     }
 
-    private void addStorageFigures(Figures group) {
-        Map<String, Double> metrics = readLeaderMetrics();
-        group.addDiagnostic("restricted_sessions", readRestrictedSessionCount());
+    static void addStorageFigures(Figures group, TemporaryCluster cluster) {
+        ResourceUsage usage = new ResourceUsage(cluster);
+        NodeId leader = cluster.getNodes().getClient().findLeader();
+        Map<String, Double> metrics = usage.readMetrics(leader);
+        group.addDiagnostic("restricted_sessions", metrics.getOrDefault("holdfast_restricted_sessions", Double.NaN));
+        group.addDiagnostic("memory_usage_mb", Math.rint(getBytes(metrics, "budget_used", "memory") / 1e6));
         group.addDiagnostic("applied_requests", metrics.getOrDefault("holdfast_order_requests_total", Double.NaN));
         group.addDiagnostic("disk_usage_mb", Math.rint(getBytes(metrics, "budget_used", "disk") / 1e6));
         group.addDiagnostic(
                 "disk_required_mb", Math.rint(metrics.getOrDefault("holdfast_disk_required_bytes", Double.NaN) / 1e6));
-        group.addDiagnostic(
-                "matcher_disk_mb",
-                usage.measureDataMb(cluster.getNodes().getClient().findLeader()));
+        group.addDiagnostic("matcher_disk_mb", usage.measureDataMb(leader));
     }
 
     private double readUsedFraction() {
@@ -132,7 +139,7 @@ final class StorageLimitScenario {
         return usage.readMetrics(cluster.getNodes().getClient().findLeader());
     }
 
-    private static double getBytes(Map<String, Double> metrics, String name, String resource) {
+    static double getBytes(Map<String, Double> metrics, String name, String resource) {
         return metrics.getOrDefault("holdfast_%s_bytes{resource=\"%s\"}".formatted(name, resource), Double.NaN);
     }
 

@@ -1,0 +1,127 @@
+package io.holdfast.engine;
+
+import static io.holdfast.engine.EngineFixture.PRIMARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.simulation.DiskFaults;
+import io.holdfast.platform.simulation.DiskOperation;
+import io.holdfast.protocol.ClusterVersion;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** ReportRepairTest covers the damage and the download of compressed segments. */
+class SegmentCompressionTest {
+    private static final int ORDER_COUNT = 2000;
+    private static final int SEGMENT_SIZE = EngineConfig.forSimulation().store().segmentSize();
+
+    private final EngineFixture fixture = new EngineFixture(1, EngineConfig.forSimulation(), ClusterVersion.V4);
+    private final TestSession session = fixture.addSession("F");
+
+    SegmentCompressionTest() {
+        session.logOn(PRIMARY);
+    }
+
+    @Test
+    void compressesTheSegmentsOfVersion4OnlyAfterTheActivation() {
+        session.sendOrders(ORDER_COUNT);
+        fixture.finishCompression();
+        assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX)).isEmpty();
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        long uncompressedBytes = getRequiredBytes();
+
+        activateCompression();
+        fixture.finishCompression();
+        assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX))
+                .as("until the next snapshot")
+                .hasSize(4);
+        assertThat(listFiles(SegmentFormat.PATH_PREFIX)).hasSize(snapshot.size() - 1);
+        assertThat(getRequiredBytes()).isGreaterThan(uncompressedBytes);
+        for (int count = 0; count < snapshot.size() / 2; count++) {
+            fixture.applyCommands(TestMessages.encodeTick());
+            fixture.scrubFiles();
+            fixture.takeSnapshot();
+        }
+
+        assertThat(listFiles(SegmentFormat.PATH_PREFIX)).hasSize(1);
+        assertThat(getRequiredBytes()).isLessThan(uncompressedBytes / 2);
+        assertThat(session.readStoredReports()).hasSize(ORDER_COUNT).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void deletesAnUncompressedFileThatNoSnapshotListsAtOnce() {
+        activateCompression();
+        session.sendOrders(ORDER_COUNT);
+        fixture.finishCompression();
+
+        assertThat(listFiles(SegmentFormat.PATH_PREFIX)).hasSizeLessThanOrEqualTo(2);
+        assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX))
+                .hasSizeGreaterThan(ORDER_COUNT * 100 / SEGMENT_SIZE);
+        assertThat(session.readStoredReports()).hasSize(ORDER_COUNT).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void survivesPowerLossAtEveryStage() {
+        session.sendOrders(300);
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        activateCompression();
+        session.sendOrders(300);
+        for (long delayNs = 0; delayNs < 30_000_000; delayNs += 250_000) {
+            fixture.node.powerOff();
+            fixture.node.start();
+            assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+            fixture.replayLog();
+            fixture.runFor(delayNs);
+        }
+
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
+        assertThat(fixture.engine.getStorageCounters().reports().getDamagedCount())
+                .isZero();
+        assertThat(session.readStoredReports()).hasSize(600).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void keepsTheUncompressedFilesWhileItsWritesFail() {
+        DiskFaults faults = fixture.node.getDisk().getFaults();
+        faults.failOperations(DiskFaults.PERSISTENT, "state/compression", DiskOperation.WRITE);
+        activateCompression();
+        session.sendOrders(ORDER_COUNT);
+        fixture.scrubFiles();
+        assertThat(listFiles("state/compress")).isEmpty();
+        assertThat(session.readStoredReports()).hasSize(ORDER_COUNT);
+
+        faults.clearFailures();
+        fixture.scrubFiles();
+
+        assertThat(listFiles(SegmentFormat.PATH_PREFIX)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void leavesADamagedSegmentToItsRepair() {
+        session.sendOrders(300);
+        FileExtent segment = fixture.takeSnapshot().get(1);
+        fixture.corruptFirstRecord(segment);
+
+        activateCompression();
+        fixture.finishCompression();
+
+        assertThat(fixture.takeSnapshot()).contains(segment).anyMatch(file -> SegmentFormat.isCompressed(file.path()));
+        assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
+                .isOne();
+    }
+
+    private void activateCompression() {
+        fixture.applyCommands(TestMessages.encodeActivation(ClusterVersion.V5));
+    }
+
+    private long getRequiredBytes() {
+        return fixture.engine.getVenue().getStoreSizes().getRequiredBytes();
+    }
+
+    private List<String> listFiles(String pathPrefix) {
+        return fixture.node.getDisk().listAllFiles().stream()
+                .filter(path -> path.startsWith(pathPrefix))
+                .toList();
+    }
+}

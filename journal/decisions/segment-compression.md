@@ -1,0 +1,54 @@
+# Compressing report segments
+
+## Problem
+
+A request took about 350 bytes of disk, of which 170 were its reports. The target is 100 in all, with every report still readable by its
+position, and with the same scrub, repair, download and backup.
+
+## Block size and transform
+
+A model compressed 24 MiB from the middle of a segment that `holdfast bench steady` of 0.3.0 had written: 4,000 sessions, 1,000 symbols, 1.21 reports
+per request, and 142 bytes per report. For the UUID rows it replaced each ClOrdID with a name-based UUID. The figures are bytes per report, at Zstandard level 1.
+
+| transform before compression | 16 KiB | 32 KiB | 64 KiB | 128 KiB |
+| --- | --- | --- | --- | --- |
+| None | **38.9** | 38.0 | 37.5 | 37.2 |
+| Without the records' checksums | 33.4 | 32.3 | 31.8 | 31.6 |
+| And the fixed fields transposed by byte | 31.0 | 29.9 | 28.4 | 27.5 |
+| And ExecID and time as differences, and the texts by field | 29.3 | 28.2 | 27.2 | 26.5 |
+| None, with `--controls` (194 bytes before) | 43.0 | 41.6 | 40.8 | 40.2 |
+| None, with UUIDs (177 bytes before) | 65.8 | 64.7 | 64.0 | 63.7 |
+| All transforms, with UUIDs | 55.9 | 54.8 | 53.5 | 52.7 |
+
+Level 3 saved 1 to 3% for a third more time. On a busy machine, level 1 compressed 200 to 300 MB/s and decompressed 400 to 500 MB/s.
+
+The choice is 16 KiB without a transform. The guess that small blocks would cost much was wrong: 128 KiB saves 4%, and a session's resend decompresses
+one block per report. The transforms save a quarter, but the file would then depend on the report's layout, and a damaged or unknown
+record would need a second path. They are the next step if the disk matters more.
+
+## Where the compressed bytes live
+
+| option | verdict |
+| --- | --- |
+| Each slice compressed in place, with holes | No index, and repairs stay in place. Not built: a download, a backup and `cp` fill the holes. |
+| A layer under `Disk` that hides the compression | Nothing above it changes. Not built: downloads and backups would move, and stage, 3.6 times the bytes. |
+| A new file that takes effect with a snapshot, as compaction does | Not built: between two snapshots, up to 3 GB would exist twice. |
+| A new file that takes effect at once | Built. A snapshot lists whichever file exists when it ends. The old file is deleted at once unless a snapshot or download may list it. |
+
+The writer still writes every segment uncompressed first. Compressing from the memory tail would save those writes, and the read. That belongs to the work on the rate.
+
+## Repair
+
+A block's length depends on the library, so a repair in place may not fit. Rewriting the file for each slice would take 512 rewrites for a lost file, and could not proceed
+while another part was unreadable. So a compressed file is repaired whole, like a compacted one. That takes about 110 MB of heap.
+
+Records keep their own checksums inside the blocks, so peers exchange the same records whatever their files' formats. The index is there twice, because one bad
+sector in it would otherwise hide intact blocks.
+
+A compressed file that a crash has left beyond the snapshot may be a last copy, so it stays until it is written again. After a forced recovery it may
+belong to the history that was given up, so it then supplies no record.
+
+## Cost
+
+- A damaged byte loses a block of about 110 reports on that matcher, and not one. Two matchers' damage collides 110 times as often.
+- A purge had compared its result with the uncompressed size, and freed nothing in a compressed segment. It now writes a compressed file with zeros.
