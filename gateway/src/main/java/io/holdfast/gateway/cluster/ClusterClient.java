@@ -349,6 +349,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             return false;
         }
         noteFirstInFlight();
+        // A mark ahead of its turn is committed like a request.
+        inFlightRequestCount += endPosition == 0 ? 1 : 0;
         inFlight.add(buffer, offset, length, endPosition);
         return true;
     }

@@ -214,7 +214,7 @@ final class OrderFlow {
 
     /** Returns the age of the first untransmitted request, or 0. */
     long getTransmitWaitNs() {
-        return queue.hasUntransmitted() ? clock.getNowNs() - queue.getNextArrivalNs() : 0;
+        return hasUntransmitted() ? clock.getNowNs() - queue.getNextArrivalNs() : 0;
     }
 
     /** False if the gateway itself is slow. */

@@ -20,15 +20,30 @@ final class OutageScenario {
     private static final String PAUSE = "pause_all";
     private static final Duration MIN_RECOVERY_TARGET = Duration.ofMillis(500);
     private static final int RECOVERY_TARGET_DIVISOR = 10;
+    private static final double BUSY_CAPACITY_SHARE = 0.8;
+    private static final int BUSY_TARGET_FACTOR = 3;
     private static final long MAX_RECOVERED_P99_US = 250_000;
 
     private OutageScenario() {}
 
     static void runOutage(Bench bench, Figures figures) {
+        measureOutage(bench, figures, bench.options.testbed.getRate(), /* targetFactor= */ 1);
+    }
+
+    /** Runs at a fixed part of the capacity of the overload scenario's cluster. */
+    static void runBusyOutage(Bench bench, Figures figures) {
+        OverloadScenario.findCapacity(bench, figures)
+                .ifPresent(
+                        capacity -> measureOutage(bench, figures, BUSY_CAPACITY_SHARE * capacity, BUSY_TARGET_FACTOR));
+    }
+
+    private static void measureOutage(Bench bench, Figures figures, double rate, int targetFactor) {
         Duration outageTime = bench.options.outageTime;
-        long targetMs = Math.max(MIN_RECOVERY_TARGET.toMillis(), outageTime.toMillis() / RECOVERY_TARGET_DIVISOR);
+        long targetMs = targetFactor
+                * Math.max(MIN_RECOVERY_TARGET.toMillis(), outageTime.toMillis() / RECOVERY_TARGET_DIVISOR);
         Duration recoveryTime = bench.options.faultTime.plusMillis(targetMs);
         LoadOptions.Builder plan = bench.planLoad(outageTime.plus(recoveryTime))
+                .setRate(rate)
                 .setTraffic(TrafficShape.DEFAULT.withMix(bench.options.outageMix.toMix()));
         Measurement measurement = bench.runLoad(figures, plan, steps -> {
             steps.runStep(PAUSE, () -> pauseMatchers(bench.getCluster(), outageTime));

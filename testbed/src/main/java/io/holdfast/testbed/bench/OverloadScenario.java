@@ -12,6 +12,7 @@ import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.OverloadSummary;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Confines the matchers to a few cores, finds their capacity, and offers multiples of it. */
 final class OverloadScenario {
@@ -30,16 +31,23 @@ final class OverloadScenario {
     private OverloadScenario() {}
 
     static void runOverload(Bench bench, Figures figures) {
+        findCapacity(bench, figures)
+                .ifPresent(capacity -> OVERLOADS.forEach(
+                        overload -> measureOverload(bench, figures.createGroup(overload.name()), overload, capacity)));
+    }
+
+    /** Starts the confined cluster. Returns nothing, and invalidates {@code figures}, if it holds no rate. */
+    static OptionalLong findCapacity(Bench bench, Figures figures) {
         bench.startConfinedCluster(bench.options.matcherCoreCount);
         long capacity = bench.options.capacity > 0
                 ? bench.options.capacity
                 : CapacitySearch.findCapacity(bench, figures.createGroup("search"), planLoad(bench));
         if (capacity == 0) {
             figures.markInvalid("no rate held for --duration; lower --rate");
-            return;
+            return OptionalLong.empty();
         }
         figures.addFigure("capacity_per_s", (double) capacity);
-        OVERLOADS.forEach(overload -> measureOverload(bench, figures.createGroup(overload.name()), overload, capacity));
+        return OptionalLong.of(capacity);
     }
 
     private static LoadOptions.Builder planLoad(Bench bench) {

@@ -28,6 +28,7 @@ enum Scenario {
     FOLLOWER(MatcherScenarios::runFollower),
     QUIET_FAILOVER(LeaderFaultScenarios::runQuietFailover),
     OUTAGE(OutageScenario::runOutage),
+    BUSY_OUTAGE(OutageScenario::runBusyOutage),
     OVERLOAD(OverloadScenario::runOverload),
     REFUSAL_COST(RefusalCostScenario::runComparison),
     SOAK(LoadScenarios::runSoak),
@@ -111,6 +112,7 @@ enum Scenario {
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA
                 && this != SITE_LOSS
+                && this != BUSY_OUTAGE
                 && this != OVERLOAD
                 && this != FEED_RATE;
     }
