@@ -166,10 +166,11 @@ public final class RecordStream {
     }
 
     /** Lets the other sessions' entries and requests pass those of {@code sessionId} from {@code startPosition} on. */
-    public void deferSession(int sessionId, long startPosition) {
+    public boolean tryDeferSession(int sessionId, long startPosition) {
         if (isRecovered()) {
             deferred.addSession(sessionId, startPosition, transmitPosition, sentPosition);
         }
+        return isDeferred(sessionId);
     }
 
     /** From now on, no request is transmitted before the session's entries. */

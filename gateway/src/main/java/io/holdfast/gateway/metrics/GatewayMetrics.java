@@ -52,6 +52,8 @@ public final class GatewayMetrics {
             registry.addGauge("gateway_shedding", "1 while requests are rejected for overload.");
     public final Metrics.Counter shedRequests =
             registry.addCounter("gateway_shed_requests", "Requests rejected for overload.");
+    public final Metrics.Counter deferredBacklogs = registry.addCounter(
+            "gateway_deferred_backlogs", "Times that other sessions could pass one session's futile records.");
     public final Metrics.Counter throttledRequests =
             registry.addCounter("gateway_throttled_requests", "Requests above their session's rate limit.");
 

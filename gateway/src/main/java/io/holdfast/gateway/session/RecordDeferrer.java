@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.config.Metrics;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -16,6 +17,7 @@ final class RecordDeferrer {
 
     private final RecordStream records;
     private final CancelClassifier cancels;
+    private final Metrics.Counter deferredBacklogs;
     private final int sessionId;
     private final int minDeferredBytes;
     private final UnsafeBuffer requestBytes = new UnsafeBuffer();
@@ -34,10 +36,16 @@ final class RecordDeferrer {
 
     private boolean wasDeferred;
 
-    RecordDeferrer(RecordStream records, CancelClassifier cancels, int sessionId, int maxInFlightCount) {
+    RecordDeferrer(
+            RecordStream records,
+            CancelClassifier cancels,
+            Metrics.Counter deferredBacklogs,
+            int sessionId,
+            int maxInFlightCount) {
         minDeferredBytes = MIN_DEFERRED_BYTES_PER_SLOT * maxInFlightCount;
         this.records = records;
         this.cancels = cancels;
+        this.deferredBacklogs = deferredBacklogs;
         this.sessionId = sessionId;
         futileStartPosition = records.getEndPosition();
     }
@@ -75,8 +83,8 @@ final class RecordDeferrer {
         }
         if (hasUrgentRequest(flow, orders, sentReportIndex)) {
             records.endDeferral(sessionId);
-        } else {
-            records.deferSession(sessionId, futileStartPosition);
+        } else if (!isDeferred() && records.tryDeferSession(sessionId, futileStartPosition)) {
+            deferredBacklogs.increment();
             wasDeferred = true;
         }
     }

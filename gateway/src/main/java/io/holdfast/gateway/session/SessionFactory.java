@@ -119,7 +119,12 @@ public final class SessionFactory {
                 totalQueued,
                 metrics,
                 logon,
-                new RecordDeferrer(records, cancels, logon.entry().getSessionId(), client.getMaxInFlightCount()),
+                new RecordDeferrer(
+                        records,
+                        cancels,
+                        metrics.deferredBacklogs,
+                        logon.entry().getSessionId(),
+                        client.getMaxInFlightCount()),
                 run::getIntervalNs,
                 trackRefusal);
     }
