@@ -31,3 +31,16 @@ It is read from the restored matcher before the forced recovery, because that fi
 
 It starts no gateway. A broker's engine may list the spare address as its last resort, and would then have cancels confirmed by the copy
 while its orders trade at the venue. So the drill does not prove the spare gateways or their ports.
+
+## One measurement
+
+On a busy shared machine, with three matchers on each side, 300,000 resting orders, a state of 140 MB and 3,000 requests/s:
+
+| figure | value |
+| --- | --- |
+| The learner's lag, six samples | 15 to 49 ms |
+| A drill under load | 12 s |
+| From the kill of the whole venue to gateways that accept Logons | 16 s |
+| From the last entry that survived to the kill | Under 10 ms |
+
+The learner was on the same machine. Neither a distance of 20 ms nor a day's state is measured.

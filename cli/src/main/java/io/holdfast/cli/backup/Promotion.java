@@ -77,6 +77,11 @@ final class Promotion {
             NodeId learner,
             Path backupDirectory,
             boolean isClusterLost) {
+        for (NodeStatus matcher : client.queryMatchers().nodes()) {
+            if (matcher.state() != null && !isEmpty(matcher)) {
+                throw createNotEmptyError(matcher);
+            }
+        }
         try (FileDisk disk = new FileDisk(dataDirectory)) {
             BackupDirectory.requireEmpty(disk, dataDirectory);
         }
@@ -120,10 +125,7 @@ final class Promotion {
             if (isEmpty(matcher)) {
                 ownedMatchers.add(matcher.node());
             } else if (matcher.state() != null && !matcher.node().equals(RESTORED_MATCHER)) {
-                throw new CommandException(
-                        CommandException.REFUSED,
-                        "the data directory of the spare " + matcher.node()
-                                + " is formatted or has data; expected an empty one");
+                throw createNotEmptyError(matcher);
             }
         }
     }
@@ -208,6 +210,13 @@ final class Promotion {
                     .forEach(matcher -> ownedMatchers.add(matcher.node()));
             ownedMatchers.forEach(nodes::wipeNode);
         }
+    }
+
+    private static CommandException createNotEmptyError(NodeStatus matcher) {
+        return new CommandException(
+                CommandException.REFUSED,
+                "the data directory of the spare " + matcher.node()
+                        + " is formatted or has data; expected an empty one");
     }
 
     private static boolean isEmpty(NodeStatus matcher) {

@@ -120,6 +120,29 @@ class StandbyTest {
     }
 
     @Test
+    void drillWipesNoSpareMatcherThatHasData(@TempDir Path otherDirectory) {
+        runInProcess(cluster, "init-standby", "--matchers=1", "--base-port=" + sparePorts.getBasePort())
+                .assertExitCode(0);
+        try (LocalCluster spare = new LocalCluster(standbyDirectory)) {
+            spare.startNodes(List.of(NodeId.ofMatcher(0)));
+            waitUntil(
+                    "a spare leader",
+                    () -> spare.getClient().queryMatchers().findLeader().isPresent());
+
+            CommandRun run = runCommand(
+                    cluster,
+                    "promote-standby",
+                    "learner-0",
+                    "--drill",
+                    "--node-script=/bin/false",
+                    "--data-dir=" + otherDirectory.resolve("matcher-0"));
+
+            assertThat(run.assertExitCode(CommandException.REFUSED)).contains("matcher-0 is formatted or has data");
+            assertThat(otherDirectory).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void newLearnerCopiesTheArchiveAndServesBackup(@TempDir Path backup) {
         nodes.wipeNode(LEARNER);
         try (FixClient broker = cluster.logOnNewSession(0)) {
