@@ -30,6 +30,11 @@ public class LongTable extends RegionView {
         setValue(row, column, value ? 1 : 0);
     }
 
+    /** Like {@link #getFlag}, without a cache miss for a part of the table that was never written. */
+    public final boolean getSparseFlag(long row, int column) {
+        return isChunkAllocated(toAddress(row, column)) && getFlag(row, column);
+    }
+
     /** Returns the sum. */
     public final long addValue(long row, int column, long delta) {
         return addLong(toAddress(row, column), delta);

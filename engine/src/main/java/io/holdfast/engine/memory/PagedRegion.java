@@ -119,6 +119,10 @@ public final class PagedRegion {
         return (long) allocatedChunks.cardinality() << chunkShift;
     }
 
+    boolean isChunkAllocated(long address) {
+        return allocatedChunks.get(getChunkIndex(address));
+    }
+
     int getChunkIndex(long address) {
         return Math.toIntExact(address >> chunkShift);
     }

@@ -90,6 +90,10 @@ public class RegionView {
         return region.isBeingCaptured();
     }
 
+    final boolean isChunkAllocated(long address) {
+        return region.isChunkAllocated(address);
+    }
+
     final void clearRange(long address, int length) {
         region.clear(address, length);
     }

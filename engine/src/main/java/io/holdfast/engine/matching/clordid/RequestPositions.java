@@ -78,8 +78,9 @@ public final class RequestPositions {
 
     /** Moves the position of {@code clOrdId} to {@code target}. */
     void takePosition(int clOrdId, EvictedClOrdId target) {
-        target.position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
-        if (target.position != 0) {
+        target.position = 0;
+        if (positions.getSparseFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
+            target.position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
             target.excessSeqNum = excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0);
             removeClOrdId(clOrdId);
         }

@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.IntArrayList;
 
@@ -19,10 +20,15 @@ import org.agrona.collections.IntArrayList;
 final class KeyIndex {
     static final String REGION_NAME = "history.keys";
 
+    // The cache lines that most operations stay within.
+    static final int LINES_PER_LOOKUP = 2;
+    static final int LINES_PER_INSERTION = 4;
+
     private static final int RECORD_BITS = 31;
     private static final long RECORD_MASK = (1L << RECORD_BITS) - 1;
     private static final int PAGE_SLOT_BITS = 6;
     private static final int SLOTS_PER_PAGE = 1 << PAGE_SLOT_BITS;
+    private static final int SLOTS_PER_LINE = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
     private static final int PAGE_SIZE = SLOTS_PER_PAGE * Long.BYTES;
 
     /** The shards' limits are spread between these, so that they do not all grow at once. */
@@ -44,7 +50,13 @@ final class KeyIndex {
     private final long rowSize;
 
     private final int[] rowCounts;
-    private final int[] entryCounts;
+
+    /** How many more entries each shard takes before it grows. It is 0 if the last slot is in use, so a shift always ends. */
+    private final int[] remainingCounts;
+
+    /** Of {@link #appendEntry}. */
+    private final int[] appendedCounts;
+
     private long totalEntryCount;
     private int maxRowCount;
     private long preallocatedSize;
@@ -60,19 +72,21 @@ final class KeyIndex {
         fingerprintMask = (-1L << (Integer.SIZE - config.fingerprintBits())) & 0xFFFF_FFFFL;
         rowSize = (config.shardCount() + 1L) * PAGE_SIZE;
         rowCounts = new int[config.shardCount()];
-        entryCounts = new int[config.shardCount()];
+        remainingCounts = new int[config.shardCount()];
+        appendedCounts = new int[config.shardCount()];
     }
 
     int getShardCount() {
         return rowCounts.length;
     }
 
-    /** The low 32 bits of {@code hash} suffice. */
-    void prefetchHash(long hash, PrefetchQueue queue) {
+    /** Queues {@code lineCount} cache lines from the hash's own slot on. The low 32 bits of {@code hash} suffice. */
+    void prefetchHash(long hash, int lineCount, PrefetchQueue queue) {
         int shard = toShard(hash);
         int slot = toHomeSlot(toFingerprint(hash), rowCounts[shard]);
-        region.prefetchLine(toAddress(shard, slot), queue);
-        region.prefetchLine(toAddress(shard, slot + SLOTS_PER_PAGE / 8 - 1), queue);
+        for (int line = 0; line < lineCount; line++) {
+            region.prefetchLine(toAddress(shard, slot + line * SLOTS_PER_LINE), queue);
+        }
     }
 
     /** Adds the record numbers of {@code hash} to {@code target}, in no particular order. */
@@ -94,9 +108,10 @@ final class KeyIndex {
     void addEntry(long hash, int record) {
         int shard = toShard(hash);
         long entry = toEntry(hash, record);
-        while (entryCounts[shard] >= computeEntryLimit(shard, rowCounts[shard]) || !tryInsertEntry(shard, entry)) {
+        while (remainingCounts[shard] <= 0) {
             writeShard(shard, readShard(shard), toNextRowCount(rowCounts[shard]));
         }
+        insertEntry(shard, entry);
     }
 
     /** Takes one small step towards the memory that the next growth needs. */
@@ -112,7 +127,7 @@ final class KeyIndex {
     /** Fills a new index much faster than {@link #addEntry}. Each shard then needs {@link #sortShard} before any other use. */
     void appendEntry(long hash, int record) {
         int shard = toShard(hash);
-        long address = toAddress(shard, entryCounts[shard]++);
+        long address = toAddress(shard, appendedCounts[shard]++);
         if (address >= preallocatedSize) {
             long size = (address / rowSize + 1) * rowSize;
             region.getWritePointer(preallocatedSize, Math.toIntExact(size - preallocatedSize));
@@ -124,7 +139,7 @@ final class KeyIndex {
 
     /** Returns the shard's entry count. */
     int sortShard(int shard) {
-        int count = entryCounts[shard];
+        int count = appendedCounts[shard];
         if (count == 0) {
             return 0;
         }
@@ -158,43 +173,39 @@ final class KeyIndex {
         return count;
     }
 
-    /** Returns false, and changes nothing, if no slot is free between the entry's own and the shard's end. */
-    private boolean tryInsertEntry(int shard, long entry) {
+    private void insertEntry(int shard, long entry) {
         long fingerprint = entry >>> RECORD_BITS;
-        int slotCount = rowCounts[shard] * SLOTS_PER_PAGE;
         int slot = toHomeSlot(fingerprint, rowCounts[shard]);
-        for (long other; slot < slotCount && (other = region.getLong(toAddress(shard, slot))) != 0; slot++) {
-            if (other >>> RECORD_BITS > fingerprint) {
-                break;
+        long pointer = region.getWritePointer(toAddress(shard, slot));
+        // Each slot of the run keeps the lower of its entry and the carried one, so only the run's end is a branch.
+        long carried = entry;
+        for (long other; (other = UnsafeApi.getLong(pointer)) != 0; ) {
+            if (other >>> RECORD_BITS == fingerprint && carried == entry && isObsolete.test(toRecord(other))) {
+                UnsafeApi.putLong(pointer, entry);
+                return;
             }
-            if (other >>> RECORD_BITS == fingerprint && isObsolete.test(toRecord(other))) {
-                region.putLong(toAddress(shard, slot), entry);
-                return true;
-            }
+            UnsafeApi.putLong(pointer, Math.min(other, carried));
+            carried = Math.max(other, carried);
+            pointer = ++slot % SLOTS_PER_PAGE == 0
+                    ? region.getWritePointer(toAddress(shard, slot))
+                    : pointer + Long.BYTES;
         }
-        // The last slot stays free, so that the loop below ends.
-        if (slot >= slotCount || region.getLong(toAddress(shard, slotCount - 1)) != 0) {
-            return false;
-        }
-        for (long moved = entry; moved != 0; slot++) {
-            long address = toAddress(shard, slot);
-            long next = region.getLong(address);
-            region.putLong(address, moved);
-            moved = next;
-        }
-        entryCounts[shard]++;
+        UnsafeApi.putLong(pointer, carried);
+        remainingCounts[shard] = slot == rowCounts[shard] * SLOTS_PER_PAGE - 1 ? 0 : remainingCounts[shard] - 1;
         totalEntryCount++;
-        return true;
     }
 
     /** Copies the shard to {@link #entries}, and returns their count. */
     private int readShard(int shard) {
-        ensureCapacity(entryCounts[shard]);
+        ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
         int count = 0;
-        for (int slot = 0; slot < rowCounts[shard] * SLOTS_PER_PAGE; slot++) {
-            long entry = region.getLong(toAddress(shard, slot));
-            entries[count] = entry;
-            count += Long.signum(entry);
+        for (int row = 0; row < rowCounts[shard]; row++) {
+            long pointer = region.getReadPointer(toAddress(shard, row * SLOTS_PER_PAGE));
+            for (int offset = 0; offset < PAGE_SIZE; offset += Long.BYTES) {
+                long entry = UnsafeApi.getLong(pointer + offset);
+                entries[count] = entry;
+                count += Long.signum(entry);
+            }
         }
         return count;
     }
@@ -206,9 +217,11 @@ final class KeyIndex {
             rowCount = toNextRowCount(rowCount);
         }
         rowCounts[shard] = rowCount;
+        remainingCounts[shard] = computeEntryLimit(shard, rowCount) - count;
         maxRowCount = Math.max(maxRowCount, rowCount);
     }
 
+    /** Returns false if the last slot would be in use. */
     private boolean tryWriteEntries(int shard, int count, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
             UnsafeApi.setMemory(
@@ -217,7 +230,7 @@ final class KeyIndex {
         int slot = -1;
         for (int index = 0; index < count; index++) {
             slot = Math.max(slot + 1, toHomeSlot(entries[index] >>> RECORD_BITS, rowCount));
-            if (slot == rowCount * SLOTS_PER_PAGE) {
+            if (slot == rowCount * SLOTS_PER_PAGE - 1) {
                 return false;
             }
             region.putLong(toAddress(shard, slot), entries[index]);

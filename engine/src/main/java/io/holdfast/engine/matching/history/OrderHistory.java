@@ -98,9 +98,9 @@ public final class OrderHistory {
         if (day != null) {
             KeyIndex keys = day.index.getKeys();
             for (int index = 0; index < group.getSize(); index++) {
-                keys.prefetchHash(group.getClOrdIdHash(index), queue);
+                keys.prefetchHash(group.getClOrdIdHash(index), KeyIndex.LINES_PER_LOOKUP, queue);
                 if (group.getOrigClOrdIdHash(index) != group.getClOrdIdHash(index)) {
-                    keys.prefetchHash(group.getOrigClOrdIdHash(index), queue);
+                    keys.prefetchHash(group.getOrigClOrdIdHash(index), KeyIndex.LINES_PER_LOOKUP, queue);
                 }
             }
         }
