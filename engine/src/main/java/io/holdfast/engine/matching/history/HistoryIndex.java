@@ -23,7 +23,7 @@ final class HistoryIndex {
     private final OrderIdTable orderIds;
     private final KeyIndex keys;
     private final RecordTable blocks;
-    private final PrefetchQueue queue = new PrefetchQueue(KeyIndex.LINES_PER_INSERTION * MAX_KEYS_PER_ENTRY);
+    private final PrefetchQueue queue = new PrefetchQueue(4 * MAX_KEYS_PER_ENTRY);
 
     // The keys of the entry that is being added.
     private final long[] hashes = new long[MAX_KEYS_PER_ENTRY];
@@ -53,7 +53,7 @@ final class HistoryIndex {
     void addEntry(ByteCursor entry) {
         readEntry(entry);
         for (int index = 0; index < keyCount; index++) {
-            keys.prefetchHash(hashes[index], KeyIndex.LINES_PER_INSERTION, queue);
+            keys.prefetchHash(hashes[index], KeyIndex.SLOTS_PER_INSERTION, queue);
         }
         queue.readLines();
         for (int index = 0; index < keyCount; index++) {

@@ -36,13 +36,13 @@ final class HistoryTables {
         return header.addValue(0, REQUEST_COUNT, 1);
     }
 
-    /** Returns the count since {@link #onSessionDrained}. */
+    /** Returns the count towards the session's next eviction. */
     long countSessionRequest(int sessionId) {
         return sessions.addValue(sessionId, REQUESTS_SINCE_EVICTION, 1);
     }
 
-    void onSessionDrained(int sessionId) {
-        sessions.setValue(sessionId, REQUESTS_SINCE_EVICTION, 0);
+    void setSessionRequestCount(int sessionId, int count) {
+        sessions.setValue(sessionId, REQUESTS_SINCE_EVICTION, count);
     }
 
     int getBlockCount() {

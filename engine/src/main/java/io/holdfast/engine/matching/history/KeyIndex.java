@@ -20,9 +20,9 @@ import org.agrona.collections.IntArrayList;
 final class KeyIndex {
     static final String REGION_NAME = "history.keys";
 
-    // The cache lines that most operations stay within.
-    static final int LINES_PER_LOOKUP = 2;
-    static final int LINES_PER_INSERTION = 4;
+    // The slots that most operations stay within.
+    static final int SLOTS_PER_LOOKUP = 6;
+    static final int SLOTS_PER_INSERTION = 17;
 
     private static final int RECORD_BITS = 31;
     private static final long RECORD_MASK = (1L << RECORD_BITS) - 1;
@@ -41,6 +41,9 @@ final class KeyIndex {
 
     private static final int PREALLOCATION_STEP_SIZE = 128 * 1024;
 
+    private static final int GROWTH_QUEUE_CAPACITY = 256;
+
+    private final PrefetchQueue growthQueue = new PrefetchQueue(GROWTH_QUEUE_CAPACITY);
     private final RegionView region;
     private final IntPredicate isObsolete;
     private final int shardMask;
@@ -49,7 +52,8 @@ final class KeyIndex {
     /** One page more than the shards need, or all pages of a shard would share a cache set. */
     private final long rowSize;
 
-    private final int[] rowCounts;
+    /** Every lookup reads it, so it is small. */
+    private final char[] rowCounts;
 
     /** How many more entries each shard takes before it grows. It is 0 if the last slot is in use, so a shift always ends. */
     private final int[] remainingCounts;
@@ -62,6 +66,7 @@ final class KeyIndex {
     private long preallocatedSize;
     private long[] entries = {};
     private long[] unsortedEntries = {};
+    private long[] slots = {};
     private int[] bucketEnds = {};
 
     /** A new entry may replace one with the same hash whose record {@code isObsolete}. */
@@ -71,7 +76,7 @@ final class KeyIndex {
         shardMask = config.shardCount() - 1;
         fingerprintMask = (-1L << (Integer.SIZE - config.fingerprintBits())) & 0xFFFF_FFFFL;
         rowSize = (config.shardCount() + 1L) * PAGE_SIZE;
-        rowCounts = new int[config.shardCount()];
+        rowCounts = new char[config.shardCount()];
         remainingCounts = new int[config.shardCount()];
         appendedCounts = new int[config.shardCount()];
     }
@@ -80,13 +85,14 @@ final class KeyIndex {
         return rowCounts.length;
     }
 
-    /** Queues {@code lineCount} cache lines from the hash's own slot on. The low 32 bits of {@code hash} suffice. */
-    void prefetchHash(long hash, int lineCount, PrefetchQueue queue) {
+    /** Queues {@code slotCount} slots from the hash's own slot on. The low 32 bits of {@code hash} suffice. */
+    void prefetchHash(long hash, int slotCount, PrefetchQueue queue) {
         int shard = toShard(hash);
         int slot = toHomeSlot(toFingerprint(hash), rowCounts[shard]);
-        for (int line = 0; line < lineCount; line++) {
-            region.prefetchLine(toAddress(shard, slot + line * SLOTS_PER_LINE), queue);
+        for (int offset = 0; offset < slotCount - 1; offset += SLOTS_PER_LINE) {
+            region.prefetchLine(toAddress(shard, slot + offset), queue);
         }
+        region.prefetchLine(toAddress(shard, slot + slotCount - 1), queue);
     }
 
     /** Adds the record numbers of {@code hash} to {@code target}, in no particular order. */
@@ -198,6 +204,13 @@ final class KeyIndex {
     /** Copies the shard to {@link #entries}, and returns their count. */
     private int readShard(int shard) {
         ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
+        for (int slot = 0; slot < rowCounts[shard] * SLOTS_PER_PAGE; slot += SLOTS_PER_LINE) {
+            region.prefetchLine(toAddress(shard, slot), growthQueue);
+            if (slot / SLOTS_PER_LINE % GROWTH_QUEUE_CAPACITY == GROWTH_QUEUE_CAPACITY - 1) {
+                growthQueue.readLines();
+            }
+        }
+        growthQueue.readLines();
         int count = 0;
         for (int row = 0; row < rowCounts[shard]; row++) {
             long pointer = region.getReadPointer(toAddress(shard, row * SLOTS_PER_PAGE));
@@ -216,24 +229,32 @@ final class KeyIndex {
         while (!tryWriteEntries(shard, count, rowCount)) {
             rowCount = toNextRowCount(rowCount);
         }
-        rowCounts[shard] = rowCount;
+        rowCounts[shard] = (char) rowCount;
         remainingCounts[shard] = computeEntryLimit(shard, rowCount) - count;
         maxRowCount = Math.max(maxRowCount, rowCount);
     }
 
-    /** Returns false if the last slot would be in use. */
+    /** Returns false, and writes nothing, if the last slot would be in use. */
     private boolean tryWriteEntries(int shard, int count, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            UnsafeApi.setMemory(
-                    region.getWritePointer(toAddress(shard, row * SLOTS_PER_PAGE), PAGE_SIZE), PAGE_SIZE, (byte) 0);
+        int slotCount = rowCount * SLOTS_PER_PAGE;
+        if (slots.length < slotCount + count) {
+            slots = new long[2 * (slotCount + count)];
         }
+        Arrays.fill(slots, 0, slotCount, 0);
+        int homeSlotCount = countHomeSlots(rowCount);
         int slot = -1;
         for (int index = 0; index < count; index++) {
-            slot = Math.max(slot + 1, toHomeSlot(entries[index] >>> RECORD_BITS, rowCount));
-            if (slot == rowCount * SLOTS_PER_PAGE - 1) {
-                return false;
+            slot = Math.max(slot + 1, scaleFingerprint(entries[index] >>> RECORD_BITS, homeSlotCount));
+            slots[slot] = entries[index];
+        }
+        if (slot >= slotCount - 1) {
+            return false;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            long pointer = region.getWritePointer(toAddress(shard, row * SLOTS_PER_PAGE));
+            for (int index = 0; index < SLOTS_PER_PAGE; index++) {
+                UnsafeApi.putLong(pointer + (long) index * Long.BYTES, slots[row * SLOTS_PER_PAGE + index]);
             }
-            region.putLong(toAddress(shard, slot), entries[index]);
         }
         return true;
     }

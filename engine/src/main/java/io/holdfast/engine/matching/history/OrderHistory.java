@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.history;
 
+import io.holdfast.engine.matching.clordid.ClOrdIds;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.matching.table.Text;
@@ -98,10 +99,7 @@ public final class OrderHistory {
         if (day != null) {
             KeyIndex keys = day.index.getKeys();
             for (int index = 0; index < group.getSize(); index++) {
-                keys.prefetchHash(group.getClOrdIdHash(index), KeyIndex.LINES_PER_LOOKUP, queue);
-                if (group.getOrigClOrdIdHash(index) != group.getClOrdIdHash(index)) {
-                    keys.prefetchHash(group.getOrigClOrdIdHash(index), KeyIndex.LINES_PER_LOOKUP, queue);
-                }
+                keys.prefetchHash(group.getClOrdIdHash(index), KeyIndex.SLOTS_PER_LOOKUP, queue);
             }
         }
     }
@@ -114,11 +112,24 @@ public final class OrderHistory {
         int sessionId = request.sessionId;
         return day.loader == null
                 && day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId)
-                && (!request.isAmendment() || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
+                && (!request.isAmendment()
+                        || namesOpenOrder(request)
+                        || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
                 && (request.type == RequestType.STATUS
                         || !request.origClOrdId.isEmpty()
                         || restoreOrderId(request.orderId, sessionId))
                 && restoreOrderId(request.noticeOrderId, sessionId);
+    }
+
+    /** A request in order then looks for no reusable ClOrdID of that text, which is all that the history could hold. */
+    private boolean namesOpenOrder(Request request) {
+        if (request.isHeld || request.isPossDup || request.maxOrderId != Long.MAX_VALUE) {
+            return false;
+        }
+        ClOrdIds clOrdIds = state.clOrdIds();
+        int order = clOrdIds.getOrder(
+                clOrdIds.findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
+        return order != 0 && state.orders().isOpen(order);
     }
 
     /** Starts the reads for the ClOrdIDs of a later request. Requires a history that is not loading, as the next three do. */
@@ -161,9 +172,9 @@ public final class OrderHistory {
             evictor = evictor == null ? new OrderEvictor(state, config.requestsPerEviction()) : evictor;
             evictor.evictOrders(sessionId, day.writer);
         }
-        if (state.sessionOrders().getLastFinishedOrder(sessionId) == 0) {
-            tables.onSessionDrained(sessionId);
-        }
+        // A backlog, as after a mass cancel, goes at two records for each request. Any faster would delay all sessions.
+        boolean hasBacklog = state.sessionOrders().getLastFinishedOrder(sessionId) != 0;
+        tables.setSessionRequestCount(sessionId, hasBacklog ? config.requestsPerEviction() / 2 : 0);
     }
 
     /** Forgets the day's history, whose ClOrdIDs are free from now on. The store reclaims its records with the day's reports. */

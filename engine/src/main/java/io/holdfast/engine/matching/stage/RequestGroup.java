@@ -102,7 +102,7 @@ public final class RequestGroup {
     }
 
     /** Equals {@link #getClOrdIdHash} unless the order is an amendment. */
-    public int getOrigClOrdIdHash(int index) {
+    int getOrigClOrdIdHash(int index) {
         return fields[index * FIELD_COUNT + ORIG_CL_ORD_ID_HASH];
     }
 
