@@ -65,6 +65,7 @@ public final class SimulatedDisk implements Disk {
     private long extraLatencyNs;
     private long maxUsableBytes = Long.MAX_VALUE;
     private long maxJitterNs;
+    private long syncCount;
     private boolean isFull;
 
     /** Creates a disk for a test that needs no {@link Simulator}. */
@@ -116,6 +117,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void syncDirectory(String directory) {
+        syncCount++;
         startOperation(DiskOperation.SYNC, directory + "/");
         // A rename between directories also needs the earlier operations of the other directory.
         Set<String> directories = new HashSet<>(Set.of(directory));
@@ -261,13 +263,17 @@ public final class SimulatedDisk implements Disk {
         this.extraLatencyNs = extraLatencyNs;
     }
 
-    /** Adds a random time of up to {@code maxJitterNs} to each such task, on top of the extra latency. */
+    /** Adds a random time of up to {@code maxJitterNs} to the tasks of each worker whose last task has synced. */
     public void setMaxJitterNs(long maxJitterNs) {
         this.maxJitterNs = maxJitterNs;
     }
 
-    long sampleExtraLatencyNs() {
-        return extraLatencyNs + (maxJitterNs == 0 ? 0 : random.nextLong(maxJitterNs));
+    long sampleExtraLatencyNs(boolean isSyncExpected) {
+        return extraLatencyNs + (maxJitterNs == 0 || !isSyncExpected ? 0 : random.nextLong(maxJitterNs));
+    }
+
+    long getSyncCount() {
+        return syncCount;
     }
 
     /** Runs {@code task} up to a random one of its modifying operations, most often an early one. */
@@ -382,6 +388,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void sync() {
+            syncCount++;
             if (!tryStartOperation(DiskOperation.SYNC, path)) {
                 getOpenContent().failSync(random);
                 if (isDirect) {

@@ -19,6 +19,9 @@ final class SimulatedWorker implements Worker {
 
     private boolean isScheduled;
 
+    /** A task's delay precedes it, so that a crash can lose its writes. The last task stands in for it. */
+    private boolean hasLastTaskSynced;
+
     SimulatedWorker(Simulator simulator, SimulatedLoop loop, String name) {
         this.simulator = simulator;
         this.loop = loop;
@@ -39,7 +42,8 @@ final class SimulatedWorker implements Worker {
     void scheduleNextTask() {
         if (!isScheduled && !tasks.isEmpty()) {
             isScheduled = true;
-            long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay()) + disk.sampleExtraLatencyNs();
+            long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay())
+                    + disk.sampleExtraLatencyNs(hasLastTaskSynced);
             long endNs = process.getNode().getCpu().findRunnableTimeNs(simulator.getNowNs() + durationNs);
             simulator.schedule(endNs - simulator.getNowNs(), this::runNextTask);
         }
@@ -66,11 +70,13 @@ final class SimulatedWorker implements Worker {
         if (process.isPaused() || process.hasEnded()) {
             return;
         }
+        long syncCount = disk.getSyncCount();
         if (hungTask == null && !disk.getFaults().hasHangs()) {
             runTask(tasks.element());
         } else if (!runUntilHang(tasks.element())) {
             return;
         }
+        hasLastTaskSynced = disk.getSyncCount() != syncCount;
         loop.execute(tasks.remove()::onComplete);
         scheduleNextTask();
     }
