@@ -68,6 +68,8 @@ final class FaultSchedule {
         cluster.gateways.setCounts(0, 0);
         repairAll();
         confirmDisksIfAdvised();
+        // A member whose peer lost power in their handshake may give this advice only after its timeout of 3 s.
+        confirmDisksIfAdvised();
         cluster.waitForCommits();
         cluster.waitForConvergence();
         cluster.runFor(100 * MS);
