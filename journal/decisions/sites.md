@@ -68,3 +68,19 @@ so to one of the members whose presence the rule requires.
 
 What a cut-off site held is lost with it. In the run above, the load's brokers gap-filled a quarter of their resends, and the checker reported 628 cancels with a pending notice and no outcome after the
 retirement. Letting a retired gateway forward them on its return would apply cancels that are hours old, from a node whose key is revoked.
+
+## The move of 2,000 sessions
+
+[Performance](../../docs/performance.md#the-loss-of-a-site) has the figures, which miss the target of 2 s. A third run ended early, because the scenario's own
+leadership transfer was refused; it now retries. The scenario has since counted from the first Logon at a backup, which comes about 0.25 s after the kill.
+
+One gateway's share (333 sessions, 166,000 orders, 5,000 requests/s) on a busy machine took 1.3 to 1.5 s:
+
+| after the first connection | what happens |
+| --- | --- |
+| 0.32 s | The first Logon reply. The poll for held cancels has waited 250 ms for the lost matchers, as it does until they are retired. |
+| 0.8 s | Nine in ten sessions have their reply. A gateway has 32 Logons in flight. |
+| 1.2 s | The last reply, presumably that of the session with the most orders, whose pages are fetched one after another, every second one from the third site. |
+
+Sixteen instead of four fetches in flight gave 1.39 s against 1.50 s, one run each, and were not kept. Not tried: no wait for a matcher whose link has been closed
+for seconds, and a preference for the replicas of the gateway's own site. The rest grows with the rate, because the brokers resend 4 s of requests, each of which is refused through the log.
