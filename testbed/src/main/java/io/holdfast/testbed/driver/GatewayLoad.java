@@ -43,6 +43,7 @@ final class GatewayLoad {
     private final OrderRequestGenerator generator;
     private final AnswerChecker checker;
     private final RefusalSubmitter submitter;
+    private final ReportConfirmer confirmer;
     private long targetOrderCount;
     private long submittedBytes;
 
@@ -83,6 +84,7 @@ final class GatewayLoad {
                 random);
         checker = new AnswerChecker(sessionCount);
         submitter = new RefusalSubmitter(generator, environment.getClock(), sessionCount);
+        confirmer = new ReportConfirmer(sessionIds);
         arrivals = new ArrivalProcess(0, 1, random);
     }
 
@@ -139,6 +141,9 @@ final class GatewayLoad {
                         submitter.submitRun(client, sessionId, reportCountsBySession[sessionId], burstRefusals);
                 unsentBurstCount -= burstRefusals.runLength();
             }
+        }
+        if (hasArrivals()) {
+            confirmer.confirmNextSession(client, reportCountsBySession);
         }
         long nowNs = environment.getClock().getNanoTime();
         while (hasArrivals() && arrivals.getNextArrivalNs() <= nowNs && client.hasWindow()) {
