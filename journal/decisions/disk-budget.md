@@ -43,3 +43,6 @@ A firm's refusals are projected at the same ratio. Otherwise a flood that compre
 ## The archive's rate
 
 1.5 MiB/s would take 50 minutes for this day. A file is now paced to take 150 s, within 1.5 and 32 MiB/s, so a small day disturbs no more than before. Four blocks are computed ahead of the one that is written.
+
+Without the pacing, one matcher on a busy machine wrote 11 MB/s, which would be 400 s for this day. Both workers mostly waited for small direct reads: three or four for each slice of a compressed
+segment, and two for each block's read-back.

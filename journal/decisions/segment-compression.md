@@ -48,6 +48,20 @@ sector in it would otherwise hide intact blocks.
 A compressed file that a crash has left beyond the snapshot may be a last copy, so it stays until it is written again. After a forced recovery it may
 belong to the history that was given up, so it then supplies no record.
 
+## Result
+
+One run each on a shared, busy machine, which changes no size. The first row had neither the order history nor its index in the segments. The last two
+had those, but no leaves of the report index, which add about 4 bytes.
+
+| run | requests | segments, bytes per request | before compression |
+| --- | --- | --- | --- |
+| `full-day`, 3 matchers, over FIX | 4.4 million | 55 | 186 |
+| `matcher-day`, 20-digit ClOrdIDs | 20.5 million | 64 | 228 |
+| `matcher-day --uuids` | 20.5 million | 115 | 270 |
+
+On the first run's files, a changed byte was repaired in 1 to 2 s, and a deleted file in 7 s. The results equalled the peers' files. A wiped matcher then downloaded the
+snapshot, and a backup from a matcher with a damaged file had that repaired and passed its verification.
+
 ## Cost
 
 - A damaged byte loses a block of about 110 reports on that matcher, and not one. Two matchers' damage collides 110 times as often.
