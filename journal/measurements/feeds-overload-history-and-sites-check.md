@@ -56,7 +56,7 @@ On fcb93a2b, 103 held as they are, among them all 14 of bugs 113 to 133.
 | report | reason |
 | --- | --- |
 | A ClOrdID was accepted again, or fills differed, directly around a close | The checker dated the close wrongly. With the feed's time, the first such run was clean. In one run the feed lacked that close, so its differences remain **unresolved**; all examples were within 6 s of it. |
-| A refused replace's ClOrdID was free after an outage with a close | The refusal can count before the close. Two examples were traced in each of two runs. |
+| A refused replace's ClOrdID was free after an outage with a close | The refusal can count before the close. Three of eight such reports were traced. |
 | A gap after the reply to 141=Y | New reports overtook the renumbered ones after the documented 0.6 s. The gap was filled. |
 | After `retire-site`, about 200 notices had no outcome, and some cancels got "Unknown order" | Their only records were at the lost site. The traced ones named a request that was refused there, or gap-filled. |
 | Numbers that no subscriber got | A learner had restarted or installed a snapshot. Two runs therefore have no check of the feeds. |
