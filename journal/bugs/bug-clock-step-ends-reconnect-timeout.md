@@ -21,4 +21,6 @@ that leads after it was not running before it.
 - It fails for a restarted leader whose peers kept running. Their `ClockStepDetector` holds the step, but only a leader proposes it. A vote could carry it.
 - It fails for a restart of only the process. The host's monotonic clock continues, so a stored offset and boot ID would tell a step from an outage.
 
-The last two cases are open bugs, not limits.
+The second case is now fixed: each matcher's `Status` carries its pending step, and a restarted one adopts a step from before its start
+(`cancelsAtTheTimeoutIfARestartedMatcherIsTheFirstToLeadAfterAClockStep`). The third is open only if every matcher that saw the step restarts
+before it is logged, as with a single matcher. It needs a file with the offset and the boot ID.

@@ -13,6 +13,8 @@ The deadline must still pass during an outage, and then fire before the first or
 - Every matcher compares the agreed time with its monotonic clock. A jump of 250 ms or more is a step; below that is the agreement's own
   variation of 100 ms. Each reading lies between two monotonic ones, so a descheduled thread does not look like a step.
 - A leader proposes the step before any other command. A follower keeps it until it leads, because it cannot tell whether the last leader did.
+- A follower also announces it in its `Status`. A matcher adopts an announced step only if that began before its own first agreed time, so a
+  follower whose monotonic clock has jumped cannot delay the cancels under a leader that kept running.
 - The entry names the skipped interval. The engine counts only the part after its previous entry, so a second report adds nothing. If an outage
   follows and the next leader noticed the step late, the cancel can be late by that delay.
 - A backward step of more than 10 s shows in the timestamps, and the engine moves the deadlines back by itself. A smaller one stops log time,

@@ -90,6 +90,8 @@
     <field name="snapshotIndex" id="17" type="int64" sinceVersion="3"/>
     <field name="hasUnrecordedLoss" id="30" type="uint8" sinceVersion="3" description="1 from a forced recovery until a leader has committed an entry"/>
     <field name="forceCommandId" id="31" type="int64" sinceVersion="4" description="Positive: names the command that forced the recovery"/>
+    <field name="stepStartTimeNs" id="50" type="int64" sinceVersion="5"/>
+    <field name="stepEndTimeNs" id="51" type="int64" sinceVersion="5" description="Positive: a step of the agreed time that the log may lack"/>
   </sbe:message>
 
   <!-- Entries fill the rest of the message. Without any it is a heartbeat. -->

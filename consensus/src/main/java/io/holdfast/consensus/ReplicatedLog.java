@@ -54,6 +54,14 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Returns the latest epoch time that a majority's clocks have reached, or {@link #NO_TIME} if it is unknown. */
     long getAgreedTimeNs();
 
+    /** Tells the other members of a clock step that the log may lack, until the next call. */
+    default void announceClockStep(SkippedInterval step) {}
+
+    /** Returns the latest step that another member announces, or {@link SkippedInterval#NONE}. */
+    default SkippedInterval findPeerClockStep() {
+        return SkippedInterval.NONE;
+    }
+
     /** Returns how far this replica's wall clock is ahead of the agreed time, or 0 if that is unknown. */
     long getClockSkewNs();
 

@@ -52,6 +52,30 @@ class ReconnectTimeoutScenarioTest {
         assertCancelsAfterMs(8500 - failureDelayMs);
     }
 
+    @Test
+    void cancelsAtTheTimeoutIfARestartedMatcherIsTheFirstToLeadAfterAClockStep() {
+        MatcherMember witness = matchers.stream()
+                .filter(matcher -> matcher != getLeader())
+                .findFirst()
+                .orElseThrow();
+        List<MatcherMember> others =
+                matchers.stream().filter(matcher -> matcher != witness).toList();
+        long startNs = venue.simulator.getNowNs();
+        // The only matcher that sees the step lacks a committed entry, so it cannot lead.
+        venue.simulator.getNetwork().isolate(witness.node);
+        venue.getSeller().tryLogOn(SessionVenue.BACKUP, 1, "141=Y");
+        venue.runForMs(2500);
+        others.forEach(matcher -> matcher.node.powerOff());
+        setClockOffsets(matchers, 40);
+        venue.runForMs(1000);
+        venue.simulator.getNetwork().healAll();
+        others.forEach(matcher -> matcher.node.start());
+        venue.cluster.waitUntil("a leader", () -> venue.cluster.findLeader().isPresent());
+
+        assertThat(others).contains(getLeader());
+        assertCancelsAfterMs(8500 - (venue.simulator.getNowNs() - startNs) / Durations.MILLISECOND_NS);
+    }
+
     private static void setClockOffsets(List<MatcherMember> steppedMatchers, int offsetS) {
         steppedMatchers.forEach(matcher -> matcher.setClockOffset(offsetS * SECOND_NS));
     }

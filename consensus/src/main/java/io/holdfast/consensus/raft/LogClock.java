@@ -1,6 +1,7 @@
 package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.platform.Clock;
 import java.util.Arrays;
 
@@ -56,6 +57,16 @@ final class LogClock {
         long ownTimeNs = clock.getEpochNanos();
         long agreedTimeNs = nowNs + agreedOffsetNs;
         return isSynchronized(ownTimeNs, agreedTimeNs) ? ownTimeNs : agreedTimeNs;
+    }
+
+    SkippedInterval findPeerClockStep() {
+        SkippedInterval latest = SkippedInterval.NONE;
+        for (Peer peer : replica.peers) {
+            if (peer.clockStep.endTimeNs() > latest.endTimeNs()) {
+                latest = peer.clockStep;
+            }
+        }
+        return latest;
     }
 
     long getOwnTimeNs() {

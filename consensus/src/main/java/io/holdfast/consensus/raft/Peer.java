@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.consensus.leadership.LatencyEstimate;
 import io.holdfast.consensus.leadership.MemberView;
 import io.holdfast.consensus.recovery.PeerStatus;
@@ -60,6 +61,8 @@ final class Peer implements MemberView, PeerStatus {
     /** The same for the member's agreed time, or the minimum if it has none. */
     long agreedOffsetNs;
 
+    SkippedInterval clockStep = SkippedInterval.NONE;
+
     final DelayEstimator roundTrip = new DelayEstimator();
     final MeasuredLatency latency = new MeasuredLatency();
 
@@ -116,6 +119,9 @@ final class Peer implements MemberView, PeerStatus {
         maxStatusDelayNs = probeReplyNs > nowNs - MAX_PROBE_REPLY_AGE_NS ? nowNs - answeredProbeSentNs : 0;
         agreedOffsetNs =
                 status.agreedTimeNs() == ReplicatedLog.NO_TIME ? Long.MIN_VALUE : status.agreedTimeNs() - nowNs;
+        clockStep = status.stepEndTimeNs() > 0
+                ? new SkippedInterval(status.stepStartTimeNs(), status.stepEndTimeNs())
+                : SkippedInterval.NONE;
         hasStatus = true;
         receivedNs = nowNs;
     }

@@ -4,6 +4,7 @@ import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.consensus.StateMachine;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.consensus.leadership.LeadershipPolicy;
@@ -225,6 +226,16 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long getAgreedTimeNs() {
         return logClock.getAgreedTimeNs(clock.getNanoTime());
+    }
+
+    @Override
+    public void announceClockStep(SkippedInterval step) {
+        broadcaster.setClockStep(step);
+    }
+
+    @Override
+    public SkippedInterval findPeerClockStep() {
+        return logClock.findPeerClockStep();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.consensus.recovery.RecoveryGate;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.consensus.snapshot.SnapshotManager;
@@ -16,6 +17,7 @@ final class StatusBroadcaster {
     private final LogClock logClock;
     private long sentNs;
     private long sentTerm;
+    private SkippedInterval clockStep = SkippedInterval.NONE;
     private int sentSummary;
     private boolean isDue = true;
 
@@ -60,6 +62,11 @@ final class StatusBroadcaster {
         }
     }
 
+    void setClockStep(SkippedInterval step) {
+        clockStep = step;
+        isDue = true;
+    }
+
     /** A replica that cannot acknowledge entries must not count toward the majority that a leader needs to stay. */
     private int getSupportedLeader() {
         return gate.canAcknowledge() ? replica.getLeaderIndex() : ReplicatedLog.NO_NODE;
@@ -88,6 +95,8 @@ final class StatusBroadcaster {
                 .durableIndex(durableIndex)
                 .clockTimeNs(logClock.getOwnTimeNs())
                 .agreedTimeNs(logClock.getAgreedTimeNs(nowNs))
+                .stepStartTimeNs(clockStep.startTimeNs())
+                .stepEndTimeNs(clockStep.endTimeNs())
                 .flags()
                 .clear()
                 .isGated(gate.isClosed())

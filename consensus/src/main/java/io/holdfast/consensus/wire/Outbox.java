@@ -34,7 +34,7 @@ public final class Outbox {
     private static final int HEADER_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH;
 
     private final @Nullable Link[] links;
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[128]);
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final StatusEncoder status = new StatusEncoder();
     private final ProbeEncoder probe = new ProbeEncoder();

@@ -1,16 +1,19 @@
 package io.holdfast.matcher.log;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClockStepEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Detects forward steps of the agreed time against the monotonic clock. A follower does so too, because the leader may fail
- * before it has logged a step. See journal/decisions/clock-steps.md.
+ * before it has logged a step. A matcher that has restarted takes the earlier steps from its peers. See journal/decisions/clock-steps.md.
  */
 final class ClockStepDetector {
     /** The agreed time moves by up to 100 ms without any step, between this matcher's clock and a peer's. */
@@ -20,6 +23,8 @@ final class ClockStepDetector {
 
     private final LongSupplier agreedTimeNs;
     private final LongSupplier monotonicTimeNs;
+    private final Supplier<SkippedInterval> peerStep;
+    private final Consumer<SkippedInterval> announceStep;
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Messages.LENGTH_PREFIX_SIZE + COMMAND_LENGTH]);
     private final ClockStepEncoder command = new ClockStepEncoder();
 
@@ -28,8 +33,16 @@ final class ClockStepDetector {
     private long maxOffsetNs = Long.MAX_VALUE;
 
     private long pendingStepNs;
+    private long firstAgreedTimeNs = ReplicatedLog.NO_TIME;
+    private long adoptedEndTimeNs;
 
-    ClockStepDetector(LongSupplier agreedTimeNs, LongSupplier monotonicTimeNs) {
+    ClockStepDetector(
+            LongSupplier agreedTimeNs,
+            LongSupplier monotonicTimeNs,
+            Supplier<SkippedInterval> peerStep,
+            Consumer<SkippedInterval> announceStep) {
+        this.peerStep = peerStep;
+        this.announceStep = announceStep;
         this.agreedTimeNs = agreedTimeNs;
         this.monotonicTimeNs = monotonicTimeNs;
         entry.putInt(0, COMMAND_LENGTH);
@@ -51,6 +64,10 @@ final class ClockStepDetector {
         }
         minOffsetNs = newMinOffsetNs;
         maxOffsetNs = newMaxOffsetNs;
+        if (firstAgreedTimeNs == ReplicatedLog.NO_TIME) {
+            firstAgreedTimeNs = timeNs;
+        }
+        adoptEarlierStep(peerStep.get());
     }
 
     boolean hasPendingStep() {
@@ -64,10 +81,21 @@ final class ClockStepDetector {
 
     void clearPendingStep() {
         pendingStepNs = 0;
+        announceStep.accept(SkippedInterval.NONE);
+    }
+
+    /** This matcher has itself seen whatever began after its first agreed time. */
+    private void adoptEarlierStep(SkippedInterval step) {
+        if (step.endTimeNs() > adoptedEndTimeNs && step.startTimeNs() < firstAgreedTimeNs && pendingStepNs == 0) {
+            adoptedEndTimeNs = step.endTimeNs();
+            addStep(step.endTimeNs() - step.startTimeNs(), step.endTimeNs());
+        }
     }
 
     private void addStep(long stepNs, long timeNs) {
         pendingStepNs = Math.max(0, pendingStepNs + stepNs);
         command.startTimeNs(timeNs - pendingStepNs).endTimeNs(timeNs);
+        announceStep.accept(
+                hasPendingStep() ? new SkippedInterval(timeNs - pendingStepNs, timeNs) : SkippedInterval.NONE);
     }
 }

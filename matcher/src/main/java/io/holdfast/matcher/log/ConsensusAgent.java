@@ -65,7 +65,11 @@ public final class ConsensusAgent implements Agent {
         long nowNs = environment.getClock().getNanoTime();
         proposer = new EntryProposer(
                 log,
-                new ClockStepDetector(log::getAgreedTimeNs, environment.getClock()::getNanoTime),
+                new ClockStepDetector(
+                        log::getAgreedTimeNs,
+                        environment.getClock()::getNanoTime,
+                        log::findPeerClockStep,
+                        log::announceClockStep),
                 maxEntryLength,
                 engine::confirmProposal,
                 commands::releaseBytes,

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -12,7 +13,9 @@ import org.junit.jupiter.api.Test;
 class ClockStepDetectorTest {
     private long agreedTimeNs;
     private long monotonicTimeNs;
-    private final ClockStepDetector detector = new ClockStepDetector(() -> agreedTimeNs, () -> monotonicTimeNs);
+    private SkippedInterval peerStep = SkippedInterval.NONE;
+    private final ClockStepDetector detector =
+            new ClockStepDetector(() -> agreedTimeNs, () -> monotonicTimeNs, () -> peerStep, _ -> {});
 
     @Test
     void reportsTheSkippedIntervalAcrossAPeriodWithoutAgreement() {
@@ -43,6 +46,22 @@ class ClockStepDetectorTest {
         pollClocks(1, 1041);
         pollClocks(2, 1002);
 
+        assertThat(detector.hasPendingStep()).isFalse();
+    }
+
+    @Test
+    void adoptsOnlyAStepFromBeforeItsStartAndOnlyOnce() {
+        pollClocks(0, 1000);
+        peerStep = new SkippedInterval(SECONDS.toNanos(1001), SECONDS.toNanos(1002));
+        pollClocks(2, 1002);
+        assertThat(detector.hasPendingStep()).isFalse();
+
+        peerStep = new SkippedInterval(SECONDS.toNanos(950), SECONDS.toNanos(990));
+        pollClocks(3, 1003);
+        assertThat(detector.hasPendingStep()).isTrue();
+
+        detector.clearPendingStep();
+        pollClocks(4, 1004);
         assertThat(detector.hasPendingStep()).isFalse();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.Role;
+import io.holdfast.consensus.SkippedInterval;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ class EntryProposerTest {
     private int activeVersion = ClusterVersion.V4;
     private final EntryProposer proposer = new EntryProposer(
             log.toLog(),
-            new ClockStepDetector(() -> nowNs, () -> nowNs),
+            new ClockStepDetector(() -> nowNs, () -> nowNs, () -> SkippedInterval.NONE, _ -> {}),
             MAX_ENTRY_LENGTH,
             indexesByEntryNumber::put,
             byteCount -> releasedBytes += byteCount,
