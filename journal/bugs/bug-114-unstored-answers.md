@@ -18,3 +18,6 @@ message that a flooding firm received. `StorageBudgetTest` does so on real proce
 
 **A late suspension.** The record of a gateway that was cut off cancelled later orders of the firm's other sessions. It now covers only its own session
 (`cancelsNoLaterOrderForTheSuspensionOfAPartitionedGateway`).
+
+**Valid cancels in an outage.** Each held cancel counted with all its fields, although the budget reserves room for its outcome. So a firm that only cancelled
+its own orders was suspended. Now only the notice of an order's first cancel counts (`hasRoomForTheCancelsOfARestrictedFirm`).

@@ -40,3 +40,8 @@ It also lowers the memory budget of `FirmFloodScenarioTest` from 12 to 8 MiB. Wi
 | --- | --- | --- |
 | `suspendsAFirmWhoseResponsesInAnOutageWouldFillTheDisk` | The firm's idle session at another gateway is logged out and loses its orders after the outage. | That session is at the flooded gateway. One elsewhere keeps its orders, which "Only if a firm's refused requests would otherwise fill the disk" allows. `cancelsTheOrdersOfASuspendedFirmsSessionThatIsNotLoggedOn` checks the leader's cancel. |
 | `RecordingChecker`, `InjectedVenueEvents` | One suspension excused every firm for the rest of the run. | Stricter: only that firm, from a matcher's log line until 6 s after its end. |
+
+## Suspend no firm for the cancels of its open orders
+
+The case of `hasRoomForTheCancelsOfARestrictedFirm` with 30 Parties in an outage is back unchanged. In `appliesEveryCancelWithANotice…`, every second cancel
+now names an unknown order, because valid ones cause no suspension any more.

@@ -249,7 +249,7 @@ public final class GatewayNode implements Agent {
         int workCount = transport.doWork(nowNs);
         directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
         directory.getLimits().updateShedding(client.acceptsResponseBlocks(), client.getCommittingNs(), nowNs);
-        directory.getLimits().updateRestrictions(records.getUncommittedBytes(), client.getLeaderlessNs(), nowNs);
+        directory.getLimits().updateRestrictions(records.getUnreservedBytes(), client.getLeaderlessNs(), nowNs);
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         if (onShutdown != null && nowNs - shutdownStartNs >= SHUTDOWN_DISCONNECT_TIMEOUT_NS) {

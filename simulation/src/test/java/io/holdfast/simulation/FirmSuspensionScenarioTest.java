@@ -148,8 +148,14 @@ class FirmSuspensionScenarioTest {
         venue.simulator.runFor(11 * SECOND_NS);
 
         String parties = "|453=30" + ("|448=" + "P".repeat(20) + "|447=D|452=1").repeat(30);
-        List<String> notices = listApplicationMessages(
-                floodUntilLogout(heavy, _ -> formatCancel("C" + lastId, "A" + lastId++) + parties));
+        // Only the cancels of unknown orders count towards the suspension.
+        List<String> notices = listApplicationMessages(floodUntilLogout(
+                        heavy,
+                        index -> formatCancel("C" + lastId, (index % 2 == 0 ? "A" : "UNKNOWN") + lastId++ / 2)
+                                + parties))
+                .stream()
+                .filter(notice -> !notice.contains("|37=NONE|"))
+                .toList();
         venue.cluster.repairAll();
         venue.cluster.waitUntilLive();
         venue.cluster.waitUntil("every order is cancelled", () -> venue.getLeaderGauge("resting_orders") == 0);
@@ -162,7 +168,7 @@ class FirmSuspensionScenarioTest {
                         .filter(outcome -> outcome.contains(parties))
                         .count())
                 .isEqualTo(notices.size())
-                .isGreaterThan(1000);
+                .isBetween(1000L, orderCount - 1L);
         assertThat(venue.getLeaderGauge("disk_required_bytes")).isLessThan(DISK_BUDGET_BYTES);
         assertOtherFirmTrades();
     }

@@ -99,7 +99,7 @@ class StorageLimitScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35"})
+    @CsvSource({"true, false, false, 40", "false, true, false, 60", "false, false, true, 35", "false, true, true, 70"})
     void hasRoomForTheCancelsOfARestrictedFirm(
             boolean hasOrderParties, boolean hasCancelParties, boolean isOutage, int maxStorePercent) {
         int orderCount = 0;
@@ -142,6 +142,7 @@ class StorageLimitScenarioTest {
                 () -> venue.cluster.matchers.getFirst().getGauge("resting_orders") == 0);
         venue.simulator.runFor(SECOND_NS);
         assertThat(venue.getLeaderGauge("report_store_bytes")).isLessThan(DISK_BUDGET_BYTES * maxStorePercent / 100);
+        assertThat(venue.getLeaderGauge("disk_required_bytes")).isLessThan(DISK_BUDGET_BYTES);
         assertOtherFirmTrades();
     }
 

@@ -49,6 +49,8 @@ public final class RecordStream {
     private long timedPosition;
     private long timedSinceNs;
     private long urgentPosition;
+    private long reservedBytes;
+    private long reservedEndPosition;
     private long lastJournalWriteNs;
     private long nextMark;
     private long nextMarkNs;
@@ -185,6 +187,19 @@ public final class RecordStream {
     /** Such a session must transmit no request. */
     public boolean isDeferred(int sessionId) {
         return deferred.isDeferred(sessionId);
+    }
+
+    /** Leaves out the entries of {@link #markReserved} until the last of them is committed. */
+    public long getUnreservedBytes() {
+        return committedPosition >= reservedEndPosition
+                ? getUncommittedBytes()
+                : Math.max(0, getUncommittedBytes() - reservedBytes);
+    }
+
+    /** The matchers have reserved storage for the results of the last {@code byteCount} bytes. */
+    public void markReserved(long byteCount) {
+        reservedBytes = (committedPosition >= reservedEndPosition ? 0 : reservedBytes) + byteCount;
+        reservedEndPosition = unreleased.getTail();
     }
 
     /** Appends one request and returns the position at which it ends. */

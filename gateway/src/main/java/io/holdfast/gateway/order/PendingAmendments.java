@@ -52,6 +52,11 @@ public final class PendingAmendments {
         return lastSeqNum == 0 && previous == null;
     }
 
+    /** Returns the number of this epoch's open orders with a pending cancel. */
+    public int getCancelCount() {
+        return cancels.size();
+    }
+
     void addAmendment(boolean isCancel, long inboundSeqNum, OrderState order) {
         Long2LongHashMap seqNums = isCancel ? cancels : replaces;
         long key = order.orderId == 0 ? -order.pendingSeqNum : order.orderId;

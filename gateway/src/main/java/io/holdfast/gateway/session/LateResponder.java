@@ -80,7 +80,7 @@ final class LateResponder {
             OutboundSequence outbound,
             SessionOutput output,
             boolean isConnected) {
-        long backlogBytes = records.getUncommittedBytes();
+        long backlogBytes = records.getUnreservedBytes();
         long firstSeqNum = outbound.getNextSeqNum();
         if (!isConnected) {
             flow.removeMassQueries();
@@ -94,7 +94,7 @@ final class LateResponder {
         if (outbound.getNextSeqNum() != firstSeqNum) {
             records.skipCommitWait();
         }
-        flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
+        flow.chargeLateResponse(records.getUnreservedBytes() - backlogBytes);
     }
 
     private void respondToDueRequests(
@@ -126,10 +126,16 @@ final class LateResponder {
                     cancels.addHeldCancel(request, orders, outbound.getReportIndex());
                 }
                 request.sbeRewind();
+                int cancelCount = orders.getAmendments().getCancelCount();
                 int noticeLength = flow.isHeadAnswered() ? 0 : encodeNotice(orders, outbound);
                 // Even a committed cancel was ignored if a Logon elsewhere came before it.
                 if (isCancel(request) || !flow.isHeadCommitted()) {
+                    long backlogBytes = records.getUncommittedBytes();
                     holdRequest(queue.getHeadRequestNumber(), noticeLength, orders, outbound, isConnected);
+                    // The first cancel of an open order is no refusal, so only its notice counts towards a suspension.
+                    if (isConnected && orders.getAmendments().getCancelCount() > cancelCount) {
+                        records.markReserved(records.getUncommittedBytes() - backlogBytes);
+                    }
                 }
                 if (isUrgent) {
                     flow.getDeferrer().markRecordsUrgent();
