@@ -19,3 +19,6 @@
 
 **Cost.** A broker that retries a refused replace under its ClOrdID gets 102=6. A withheld notice is a late response, and a known issue.
 [A proof](../decisions/indistinguishable-cases.md) covers it, and the three cases in which a notice can describe the other order.
+
+**A misdated report.** A report from before the close that reached the gateway after the clocks had stepped back counted for the new day, so a notice described its order.
+The leader's status now has the last ExecID before the close, which no clock affects (`describesNoOrderOfThePreviousDayWhoseReportArrivesAfterAClockStep`).

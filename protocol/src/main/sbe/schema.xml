@@ -730,6 +730,7 @@
            description="From the leader: for how long its oldest committed entry has waited for the engine"/>
     <field name="isOverloaded" id="41" type="Flag" sinceVersion="5"
            description="From the leader: some gateway is overloaded, and this engine is the limit"/>
+    <field name="closeExecId" id="50" type="int64" sinceVersion="5" description="The last ExecID before the last close, or 0"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

@@ -60,6 +60,11 @@ public final class DayCloser {
         return keptNs == 0 ? getLastCloseTimeNs() : Math.min(keptNs, getLastCloseTimeNs());
     }
 
+    /** Returns the last ExecID before the last close, or 0 if that close preceded cluster version 5. */
+    public long getCloseExecId() {
+        return venue.getCloseExecId();
+    }
+
     public long getNextCloseTimeNs() {
         return findNextCloseNs(getLastCloseTimeNs());
     }

@@ -169,6 +169,7 @@ final class EngineState {
         closedDays.closeDay(closeTimeNs, timestampNs);
         purger.stopPurge();
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
+        venue.setCloseExecId(matching.getLastExecId());
         matching.closeDay();
         heldRequests.onDayClosed();
         numbering.scheduleResets();

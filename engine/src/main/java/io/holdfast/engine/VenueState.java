@@ -30,6 +30,7 @@ final class VenueState extends LongTable {
 
     private final LongTable history;
     private final LongTable keptDayStart;
+    private final LongTable closeExecId;
     private final LongTable definitionRevision;
     private final LongTable configTime;
 
@@ -41,11 +42,22 @@ final class VenueState extends LongTable {
     VenueState(StateMemory memory) {
         super(memory, "venue", COLUMN_COUNT);
         this.keptDayStart = new LongTable(memory, "venue.day-start", 1);
+        this.closeExecId = new LongTable(memory, "venue.close-exec-id", 1);
         this.version = new ActiveVersion(memory);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
         this.definitionRevision = new LongTable(memory, "definition-revision", 1);
         this.configTime = new LongTable(memory, "venue.config-time", 1);
         this.gatewayTime = new LongTable(memory, "venue.gateway-time", 1);
+    }
+
+    long getCloseExecId() {
+        return closeExecId.getValue(0, 0);
+    }
+
+    void setCloseExecId(long execId) {
+        if (version.isAtLeast(ClusterVersion.V5)) {
+            closeExecId.setValue(0, 0, execId);
+        }
     }
 
     long getLastGatewayEntryTimeNs() {

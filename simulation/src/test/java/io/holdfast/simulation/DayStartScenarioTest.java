@@ -14,7 +14,6 @@ import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -110,7 +109,7 @@ class DayStartScenarioTest {
     void describesNoOrderOfThePreviousDayWhoseReportArrivesAfterAClockStep() {
         receiveReportAfterCloseAndClockStep();
 
-        KnownIssue.expectFailure("37=1", () -> assertNoticeInOutage("37=NONE", "39=6"));
+        assertNoticeInOutage("37=NONE", "39=6");
     }
 
     @Test

@@ -90,7 +90,7 @@ public final class StateLayout {
                 history.report-leaves.free-nodes history.report-leaves.lists history.report-leaves.nodes
                 history.resident-reports.free-nodes history.resident-reports.lists history.resident-reports.nodes
                 """);
-        addRegions(new Region(1, ClusterVersion.V5), "commit-delays");
+        addRegions(new Region(1, ClusterVersion.V5), "commit-delays venue.close-exec-id");
         addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers");
     }
 

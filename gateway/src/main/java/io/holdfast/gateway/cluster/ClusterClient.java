@@ -96,6 +96,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private int activeVersion = ClusterVersion.MIN_SERVED;
     private long sequenceLease;
     private long dayStartNs;
+    private long closeExecId;
     private long dayEndNs;
     private long dayShiftNs;
     private long maxShiftedTimeNs;
@@ -251,6 +252,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         long shiftedTimeNs = transactTimeNs + dayShiftNs;
         maxShiftedTimeNs = Math.max(maxShiftedTimeNs, shiftedTimeNs);
         return shiftedTimeNs;
+    }
+
+    /** Tells whether the last reported close followed the report with {@code execId}, whose time may be later after a clock step. */
+    public boolean precedesClose(long execId) {
+        return execId > 0 && execId <= closeExecId;
     }
 
     /** Returns the start of the trading day at {@code epochNs}, or Long.MAX_VALUE if the leader does not report it. */
@@ -498,6 +504,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 dayShiftNs = Math.max(dayShiftNs, maxShiftedTimeNs + DAY_START_MARGIN_NS - status.dayStartNs());
             }
             dayStartNs = status.dayStartNs();
+            closeExecId = status.closeExecId();
             dayEndNs = status.dayEndNs();
         }
     }

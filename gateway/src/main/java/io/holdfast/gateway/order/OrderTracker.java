@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
@@ -42,12 +43,18 @@ public final class OrderTracker {
     private final LongSupplier dayStartNs;
     private final LongSupplier reportedDayStartNs;
     private final LongUnaryOperator shiftReportTime;
+    private final LongPredicate precedesClose;
 
     /**
      * The first two supply the start of the current trading day, on the scale of {@code shiftReportTime}. Only {@code dayStartNs} assumes that a
-     * close occurs on schedule.
+     * close occurs on schedule. {@code precedesClose} takes an ExecID.
      */
-    public OrderTracker(LongSupplier dayStartNs, LongSupplier reportedDayStartNs, LongUnaryOperator shiftReportTime) {
+    public OrderTracker(
+            LongSupplier dayStartNs,
+            LongSupplier reportedDayStartNs,
+            LongUnaryOperator shiftReportTime,
+            LongPredicate precedesClose) {
+        this.precedesClose = precedesClose;
         this.shiftReportTime = shiftReportTime;
         this.dayStartNs = dayStartNs;
         this.reportedDayStartNs = reportedDayStartNs;
@@ -538,8 +545,9 @@ public final class OrderTracker {
         state.ordStatus = report.ordStatus();
         state.survivesClose = report.timeInForceRaw() == TimeInForce.GOOD_TILL_CANCEL.value();
         // An expiry is reported after the close of its day.
-        state.finishTimeNs =
-                report.ordStatus() == STATUS_EXPIRED ? 0 : shiftReportTime.applyAsLong(report.transactTimeNs());
+        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED || precedesClose.test(report.execId())
+                ? 0
+                : shiftReportTime.applyAsLong(report.transactTimeNs());
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

@@ -80,7 +80,10 @@ public final class SessionFactory {
         translator = new RequestTranslator(client::getActiveVersion, settings.regulatoryTags());
         recordWriter = new RecordWriter(records);
         orderTracker = new OrderTracker(
-                () -> client.getDayStartNs(clock.getEpochNs()), client::getReportedDayStartNs, client::shiftReportTime);
+                () -> client.getDayStartNs(clock.getEpochNs()),
+                client::getReportedDayStartNs,
+                client::shiftReportTime,
+                client::precedesClose);
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
         run = new ResponseRun(clock, client);
         cancels = new CancelClassifier(records, orderTracker);

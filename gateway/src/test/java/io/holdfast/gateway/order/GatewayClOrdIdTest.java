@@ -28,7 +28,8 @@ class GatewayClOrdIdTest {
     private final OrderCache cache = new OrderCache(new OrderTable(1, 1L << 30));
     private long dayStartNs;
     private long nowNs;
-    private final OrderTracker tracker = new OrderTracker(() -> dayStartNs, () -> dayStartNs, timeNs -> timeNs);
+    private final OrderTracker tracker =
+            new OrderTracker(() -> dayStartNs, () -> dayStartNs, timeNs -> timeNs, _ -> false);
 
     @ParameterizedTest
     @MethodSource(ClOrdIdCase.METHOD_SOURCE)

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OrderTrackerTest {
     private static final long MINUTE_NS = 60_000_000_000L;
 
-    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE, () -> 0, timeNs -> timeNs);
+    private final OrderTracker tracker = new OrderTracker(() -> Long.MAX_VALUE, () -> 0, timeNs -> timeNs, _ -> false);
     private final OrderCache cache = new OrderCache(new OrderTable(1, 1L << 30));
     private final PendingAmendments amendments = new PendingAmendments(new ByteBudget(1L << 30));
 
@@ -49,7 +49,7 @@ class OrderTrackerTest {
 
     @Test
     void keepsARefusedOrderWhileTheTableEvictsOlderOnes() {
-        OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0, timeNs -> timeNs);
+        OrderTracker todaysTracker = new OrderTracker(() -> 0, () -> 0, timeNs -> timeNs, _ -> false);
         OrderTable table = new OrderTable(1, 1L << 20);
         OrderCache quietCache = new OrderCache(table);
         OrderCache busyCache = new OrderCache(table);
@@ -69,7 +69,7 @@ class OrderTrackerTest {
     @Test
     void linksNoDuplicateOfAnEvictedClOrdIdUntilTheNextClose() {
         AtomicLong dayStartNs = new AtomicLong();
-        OrderTracker todaysTracker = new OrderTracker(dayStartNs::get, dayStartNs::get, timeNs -> timeNs);
+        OrderTracker todaysTracker = new OrderTracker(dayStartNs::get, dayStartNs::get, timeNs -> timeNs, _ -> false);
         OrderTable table = new OrderTable(1, 1L << 20);
         table.setDayStartSupplier(dayStartNs::get);
         OrderCache busyCache = new OrderCache(table);

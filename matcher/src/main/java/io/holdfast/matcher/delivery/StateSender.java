@@ -76,6 +76,7 @@ final class StateSender {
                 .directoryVersion(engine.getSessions().getDirectoryVersion())
                 .sequenceLease(engine.getVenue().getSequenceLease())
                 .dayStartNs(engine.getVenue().getDayCloser().getDayStartNs())
+                .closeExecId(engine.getVenue().getDayCloser().getCloseExecId())
                 .dayEndNs(engine.getVenue().getDayCloser().getNextCloseTimeNs())
                 .applyBacklogUs(applyBacklogUs)
                 .isOverloaded(Messages.toFlag(isOverloaded))
