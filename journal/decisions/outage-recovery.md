@@ -112,3 +112,64 @@ compilers up to 5, and journals and copies 3. Each row is one run at the venue's
 
 The limit that remains is the engine. In the second run it spent 45 to 70% of the time on late requests, about 2.3 µs for each, and
 was off its core for another 10 to 40%. In the benchmark a snapshot is also in progress throughout. That makes C about 2 R, where 2 s need 2.6 R.
+
+## Runs of responses, and what limits C now
+
+[Runs](response-runs.md) removed most of the records, but not the held requests, which are 37.5% of the benchmark's flow. One profile covers 3 s of the recovery from
+an outage of 16 s at the venue's size, on one machine. Every matcher's engine thread ran for 75 to 89% of the time and waited for a core for the rest. One of the two sampled
+gateways was saturated too. The engine applied about 150,000 held requests a second, where the same machine's matchers take 320,000 ordinary requests.
+
+| part of the leader's engine thread | samples of 321 | change |
+| --- | --- | --- |
+| Held cancels and refused replaces | 137 | The position of the named ClOrdID is prefetched, and a refused replace looks up no symbol and no book. Not measured apart. |
+| Decoding and prefetching | 56 | |
+| The wait for held cancels, which scanned all sessions for each gateway every 10 ms | 49 | It scans only once a timeout has passed. |
+| Sequence records | 33 | |
+| Copying pages for a running snapshot, within the other rows | 34 | None |
+
+A held request takes a ClOrdID and, for a cancel, an order and a report, so it cannot cost much less than an ordinary one. The 3.4 million of a minute's outage
+then need over 10 s on this machine, and the 225,000 of 4 s need 0.7 s. The targets of 6 and 0.5 s need faster matchers, or a refused replace that the engine need not apply.
+
+Single runs of `holdfast bench outage` on that machine follow. Those of 4 s are invalid, because the generator's lag had a p99 of 13 to 27 ms, so they only
+indicate each gain. No run has the removal of the scan or the deferral, and none alternated with 11ad1b87.
+
+| build | outage, s | orders admitted after, s | rejects end, s | elections |
+| --- | --- | --- | --- | --- |
+| Runs alone | 4 | | 5.9 | 4 |
+| And the shorter wait, runs during the recovery, smaller blocks and the prefetch | 4 | 2.2 | 3.3 | 3 |
+| The same after 20 s of warm-up instead of 10 | 4 | 1.6 | 2.4 | 2 |
+| The same | 60 | 19.9 | Over 15.9, when the load ended | 2 |
+
+The 0.2 s that a busy gateway waits for a run may cost in a long outage: the generator then cancels and replaces orders that are about to be refused, and those requests are held. That was not measured.
+
+### A shorter wait at a busy gateway
+
+The wait for a leader fell by an eighth of the outage's length, so a request was 0.7 s old at the end of 4 s, and became late 0.4 s into the recovery. At a busy
+gateway it now falls by a third, to the 0.2 s of a run. That refuses hardly any request that would have executed, and moves work out of the recovery.
+
+A deadline of 1.5 s during the recovery was not built. It would leave 0.5 s for the copies and the journal on gateways that are saturated, and the recovery would still outlast it.
+
+### Futile cancels
+
+One session that repeats its cancels through an outage can queue millions, and the whole venue waited for them.
+
+| option | verdict |
+| --- | --- |
+| The leader waits only until the last cancel that may end a live order | It frees the other gateways, but not the sessions behind the same stream, nor anybody if such a cancel of another session follows. |
+| The gateway rejects a futile cancel itself | The interface gives every cancel a notice and an outcome from the matchers. |
+| A live cancel overtakes its session's futile ones | Their outcomes would be out of order, and each gap takes one of the session's 256 unsettled ranges. |
+| A second cursor passes the futile end of a session's records | Chosen. Each session's entries keep their order, the journal's format stays, and without such a session nothing changes. |
+
+It does not help where futile and live cancels alternate, and it does not shorten the benchmark's recovery, whose last refusal is that of the busiest session.
+A repeat is futile only if the first cancel had a free ClOrdID and the same OrigClOrdID, OrderID, symbol and side, because a rejected cancel cancels nothing.
+
+The ordinary seeds almost never defer a session, because their backlogs fit in the window. `DeferredRecordsPropertyTest` does in every seed; 50 of them passed.
+
+### The wait for a silent gateway
+
+Each leader change restarted it, so changes more often than every 300 ms kept all orders out for as long as they lasted. They now extend it only for 3 s
+after anything was last known to be committing.
+
+### The simulated recovery with slow disks
+
+With disks of 50 ms, the recovery from 4 s had grown from 2.4 to over 5 s since 11ad1b87. The cause was not bisected. With runs it took 0.35 s.

@@ -41,3 +41,21 @@ Its ClOrdID must join the order's chain before the reject leaves, while earlier 
 
 It overtakes the kept requests, so a replace that shares a ClOrdID with one of them is kept too. The gateway's own order table learns of it
 only when all earlier requests have left the queue, because it may name one of them.
+
+## What it gains
+
+One run of `holdfast bench refusal-cost --duration 20` with five matchers on one 32-core machine, at about 2% of steal time. The figures are for each request or refusal. The CPU time is
+that of the least busy matcher's whole process, so it includes snapshots and compilation. A run of 1 is what every refusal was before.
+
+| | CPU, ns | elapsed, ns | report store, bytes | log, bytes |
+| --- | --- | --- | --- | --- |
+| A request of the usual mix | 5,130 | 3,132 | 189 | 110 |
+| A refused order, run of 1 | 4,017 | 3,291 | 158 | 180 |
+| Run of 10 | 797 | 569 | 38 | 40 |
+| Run of 40 | 580 | 490 | 29 | 28 |
+| Run of 10, a fifth of them replaces | 1,700 | 861 | 44 | 77 |
+
+The bitmap of refused numbers came later, and adds 16 bytes to each record in the log. Leaving out the masks of unchanged words took the last row's store from 48 to 44 bytes.
+
+The target of a tenth of the CPU time is missed. A refused replace costs about as much as a request, because its ClOrdID is inserted, linked to its order and written to every snapshot.
+A block that named its own session and number would save its `NumberedRun`, 3 to 6 bytes a refusal in a run of 10. That was not built.
