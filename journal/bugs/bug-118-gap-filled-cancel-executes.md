@@ -21,5 +21,5 @@ It still waits for the reachable copies first, so their outcomes precede any sta
 
 **Tests.** `HeldOutcomeScenarioTest.dropsALateCopyWhoseNoticeTheIntactJournalLacks` is back unchanged, and the checker no longer excuses such a cancel.
 
-**Limits.** `OutageImageScenarioTest.appliesALateCopyWhoseNoticeTheImageLacks` is now an expected failure, as part of the known issue of block images, with [a proof](../decisions/indistinguishable-cases.md#a-late-copy-after-a-block-image-of-the-gateways-disk).
+**Limits.** `OutageImageScenarioTest.appliesALateCopyWhoseNoticeTheImageLacks` is now an expected failure, as part of the known issue of block images, as [a trade-off](../decisions/indistinguishable-cases.md#a-late-copy-after-a-block-image-of-the-gateways-disk).
 If the journal is lost or unreachable at the Logon too, nobody can tell whether the notice left, and the cancel may be overtaken as documented.

@@ -45,7 +45,7 @@ are real peaks, which shrink only when finished orders leave the state.
 | question | choice | rejected |
 | --- | --- | --- |
 | Who counts | Every matcher, outside the replicated state. A restart gives a firm two thirds of the remaining room again, which converges. | A replicated counter makes each estimate a replay rule for ever. A gateway sees only its part of a firm. |
-| Who cancels | The gateway cancels a session's orders, with a `SuspendSession` record after its last response. It is journaled before the Logout leaves, in an outage too. The leader cancels those of the sessions that no gateway serves, with `SuspendAbsentSession`. | A command of the leader alone could be lost with it after the Logout, and could precede orders that are still queued. A gateway's record alone can arrive long after the suspension. |
+| Who cancels | The gateway cancels a session's orders, with a `SuspendSession` record after its last response. It is journaled before the Logout leaves, in an outage too. The leader cancels those of the sessions that no gateway serves, with `ConfirmSuspension`, from which the followers also learn of the suspension. | A command of the leader alone could be lost with it after the Logout, and could precede orders that are still queued. A gateway's record alone can arrive long after the suspension. |
 | An outage | Each gateway gets a share of the room, half of it by its sessions' reports. | Equal shares give the gateway of a session with 11% of the flow 8% of the room for 19% of the flow. |
 | A Logon during the suspension | It lasts until its first application message, which is discarded. A loop of Logons stores nothing. | An allowance for each Logon is unbounded. Refusing the Logon prevents the resend. |
 | Requests before the Logout | They are read and discarded, so that a ResendRequest behind them is served. | Leaving them unread starves an engine that resends its own requests first. |
@@ -54,6 +54,6 @@ are real peaks, which shrink only when finished orders leave the state.
 
 - The first `SuspendFirm` had no epoch. A model that tested a partitioned gateway showed it cancelling orders that the session had entered after moving to its backup.
   A later Logon now voids the record. That left the orders of the firm's other sessions, so a gateway's record now covers only its own session, and suspends
-  no firm at the matchers, which count the same refusals themselves. Dating the record was rejected: a gateway that is cut off knows neither an OrderID nor a log time to compare.
+  no firm at the matchers. The followers' own counts were not enough for the next leader, because the flood stops just at the leader's threshold. Dating the record was rejected: a gateway that is cut off knows neither an OrderID nor a log time to compare.
 - The first chunk of each region counted as used memory, and was divided among the firms. In a budget of 12 MiB, the regions that a suspension first touches
   took the usage from 94% to 99%. That overhead no longer counts.

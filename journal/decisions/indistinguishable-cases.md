@@ -1,13 +1,13 @@
 # Where no rule meets every sentence of the interface
 
-A model wrote these proofs. Each gives two runs in which the deciding node has the same input, and in which the interface demands different output.
+A model wrote these arguments, and another has checked them. Each gives two runs in which the deciding node has the same input, and in which the interface demands different output.
 
 ## The notice of a cancel that names a repeated ClOrdID
 
 The interface demands a response within 2 s, that a cancel's response in an outage is the pending notice, and that a notice has "the order's true 37, 14 and 151".
 
 1. Order A, with ClOrdID K and OrderID 1, is filled. Order X, with OrderID 2, is good till cancel.
-2. The gateway loses every link to the matchers.
+2. The gateway loses every link to the matchers, and to every gateway that has a leader.
 3. In run 1 the matchers are paused. In run 2 they keep a leader, and the operator runs `close-day`, which frees K.
 4. The broker replaces X under the ClOrdID K, and gets 380=4. It then cancels K.
 
@@ -46,7 +46,7 @@ The gateway sends a held cancel's copy and writes its journal at the same time, 
 | The copy | Its holder is down at the Logon, and returns later | The same |
 | The interface demands | The cancel never executes after a status answer has shown the order open ([bug 118](../bugs/bug-118-gap-filled-cancel-executes.md)) | The cancel executes |
 
-With this protocol both tests cannot pass. Run 1 takes only crashes, and run 2 a restore that the manual forbids, so run 1 decides.
+This is a trade-off, not an impossibility: both tests cannot pass with the present protocol. Run 1 takes only crashes, and run 2 a restore that the manual forbids, so run 1 decides.
 
-Another protocol could narrow run 2 but not end it. If the copy followed the journal write, it would prove that write, and the two runs would differ. Every notice would then
+Another protocol could serve both. If the copy followed the journal write, it would prove that write, and the two runs would differ. Every notice would then
 wait for two fsyncs in series, and a gateway whose disk hangs could pass no cancel on. A copy that leaves after a timeout instead brings both runs back.

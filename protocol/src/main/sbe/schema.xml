@@ -514,8 +514,8 @@
     <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- Cancels the open orders of a session that no gateway serves, and whose firm the leader has suspended. -->
-  <sbe:message name="SuspendAbsentSession" id="321" sinceVersion="5">
+  <!-- Tells every matcher that the leader has suspended the session's firm. It cancels the session's orders unless a gateway serves it. -->
+  <sbe:message name="ConfirmSuspension" id="321" sinceVersion="5">
     <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 

@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
+import io.holdfast.protocol.sbe.ConfirmSuspensionDecoder;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -31,7 +32,6 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
-import io.holdfast.protocol.sbe.SuspendAbsentSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.function.IntConsumer;
@@ -102,8 +102,8 @@ final class CommandApplier {
                 state.matching.refuseStatusJobs(new RefuseStatusJobsDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .sessionId());
-            case SuspendAbsentSessionDecoder.TEMPLATE_ID ->
-                suspendAbsentSession(new SuspendAbsentSessionDecoder()
+            case ConfirmSuspensionDecoder.TEMPLATE_ID ->
+                confirmSuspension(new ConfirmSuspensionDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .sessionId());
             case RecordDataLossDecoder.TEMPLATE_ID -> {
@@ -300,9 +300,12 @@ final class CommandApplier {
         return CommandOutcome.OK;
     }
 
-    private void suspendAbsentSession(int sessionId) {
+    private void confirmSuspension(int sessionId) {
         if (sessionId >= 0 && sessionId < state.directory.getSessionCount()) {
-            state.matching.cancelSessionOrders(sessionId, Reason.FIRM_SUSPENDED);
+            if (!state.sessions.isServed(sessionId)) {
+                state.matching.cancelSessionOrders(sessionId, Reason.FIRM_SUSPENDED);
+            }
+            listener.onFirmSuspended(state.directory.getFirmId(sessionId));
         }
     }
 

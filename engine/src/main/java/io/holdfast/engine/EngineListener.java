@@ -22,6 +22,8 @@ public interface EngineListener extends SessionListener {
     /** A gateway's record holds a BusinessReject or a PendingNotice of {@code length} bytes for the report store. */
     default void onGatewayResponse(int sessionId, int length) {}
 
+    default void onFirmSuspended(int firmId) {}
+
     /** A request of the session has made this replica read a block of the order history from disk. */
     default void onHistoryRead(int sessionId) {}
 

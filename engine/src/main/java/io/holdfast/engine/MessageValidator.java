@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommitDelayDecoder;
+import io.holdfast.protocol.sbe.ConfirmSuspensionDecoder;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -43,7 +44,6 @@ import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
-import io.holdfast.protocol.sbe.SuspendAbsentSessionDecoder;
 import io.holdfast.protocol.sbe.SuspendSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
@@ -92,7 +92,7 @@ public final class MessageValidator {
                 TickDecoder.class,
                 ClockStepDecoder.class,
                 RefuseStatusJobsDecoder.class,
-                SuspendAbsentSessionDecoder.class,
+                ConfirmSuspensionDecoder.class,
                 OperatorCommandDecoder.class,
                 VerifyChecksumDecoder.class,
                 AdvanceArchiveDecoder.class,

@@ -382,6 +382,11 @@ final class EngineAgent implements Agent {
         }
 
         @Override
+        public void onFirmSuspended(int firmId) {
+            budgetMonitor.onFirmSuspended(firmId);
+        }
+
+        @Override
         public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
             gatewayOutput.onUnstoredAnswer(sessionId, buffer, offset, length);
         }

@@ -61,6 +61,7 @@ public final class BudgetMonitor {
 
     private StorageSize usage = new StorageSize(0, 0);
     private long nextSampleNs = Long.MIN_VALUE;
+    private long lastPollNs;
 
     /** At this size a table may run out of handles, and the engine would then refuse cancels too. */
     private long maxStateBytes = Long.MAX_VALUE;
@@ -107,7 +108,15 @@ public final class BudgetMonitor {
         suspensions.onGatewayResponse(sessionId, length);
     }
 
+    /** A replay suspends nobody, because that suspension may have ended long ago. */
+    public void onFirmSuspended(int firmId) {
+        if (replica.isServing()) {
+            suspensions.adoptSuspension(firmId, lastPollNs);
+        }
+    }
+
     public void pollTimer(long nowNs) {
+        lastPollNs = nowNs;
         long advanceNs = suspensions.isUpdateUrgent() ? SAMPLE_INTERVAL_NS - URGENT_SAMPLE_INTERVAL_NS : 0;
         if (nowNs + advanceNs < nextSampleNs) {
             return;

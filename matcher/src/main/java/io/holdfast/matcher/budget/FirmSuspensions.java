@@ -73,6 +73,13 @@ final class FirmSuspensions {
         }
     }
 
+    /** The flood stops at the leader's threshold, which this matcher's own count may not quite reach. */
+    void adoptSuspension(int firmId, long nowNs) {
+        if (restrictedFirms.get(firmId)) {
+            startTimesNsByFirm.putIfAbsent(firmId, Long.valueOf(nowNs));
+        }
+    }
+
     boolean isSuspended(int firmId) {
         return startTimesNsByFirm.containsKey(firmId);
     }

@@ -9,10 +9,10 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BudgetStateEncoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
+import io.holdfast.protocol.sbe.ConfirmSuspensionEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsEncoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaEncoder;
-import io.holdfast.protocol.sbe.SuspendAbsentSessionEncoder;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +34,7 @@ final class QuotaPublisher {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final SetStorageQuotaEncoder command = new SetStorageQuotaEncoder();
     private final BudgetStateEncoder budgetState = new BudgetStateEncoder();
+    private final BitSet confirmedSessions = new BitSet();
     private final Engine engine;
     private final Proposer proposer;
     private final Consumer<IntFunction<DirectBuffer>> gateways;
@@ -82,20 +83,30 @@ final class QuotaPublisher {
         });
     }
 
-    /** A session's gateway cancels its orders after its last response. The leader does so for the sessions without one. */
+    /**
+     * Logs each suspension for the next leader. A session's gateway cancels its orders after its last response, and the leader
+     * does so for the sessions without one.
+     */
     void cancelSuspendedOrders(BitSet suspendedSessions) {
+        confirmedSessions.and(suspendedSessions);
         if (!proposer.isSettled(cancelEntryNumber)) {
             return;
         }
-        SessionQueries sessions = engine.getSessions();
         suspendedSessions.stream()
-                .filter(id -> sessions.getRestingOrderCount(id) > 0 && !sessions.hasPendingSweep(id))
-                .filter(id -> !(canGatewaysCancel() && sessions.isServed(id)))
+                .filter(id -> (canGatewaysCancel() && !confirmedSessions.get(id)) || needsCancel(id))
                 .forEach(sessionId -> {
                     if (proposer.appendCommand(buffer, 0, encodeCancel(sessionId))) {
                         cancelEntryNumber = proposer.getGatheredEntryNumber();
+                        confirmedSessions.set(sessionId);
                     }
                 });
+    }
+
+    private boolean needsCancel(int sessionId) {
+        SessionQueries sessions = engine.getSessions();
+        return sessions.getRestingOrderCount(sessionId) > 0
+                && !sessions.hasPendingSweep(sessionId)
+                && !(canGatewaysCancel() && sessions.isServed(sessionId));
     }
 
     private boolean canGatewaysCancel() {
@@ -105,7 +116,7 @@ final class QuotaPublisher {
     /** Cluster version 4 has only the operator's command. */
     private int encodeCancel(int sessionId) {
         return canGatewaysCancel()
-                ? new SuspendAbsentSessionEncoder()
+                ? new ConfirmSuspensionEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sessionId(sessionId)
                         .limit()
