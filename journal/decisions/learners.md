@@ -45,3 +45,9 @@ at 1 MiB/s, against a snapshot every 1.5 s. A day's reports at a peak's snapshot
 
 The next attempt goes to the same source, whose snapshot is then the newest, and first fetches the files that the previous snapshot had too.
 The image therefore comes last. Voters still start from nothing, because their disk budget does not count kept files.
+
+## Stalls of the Raft-level test
+
+`LearnerLogTest` stalled in 2 of 3,000 seeds. In both, every matcher was recovering beside an empty disk, and no learner was involved. Seed 347
+is fixed in the test (`journal/reviews/market-data-test-changes.md`). Seed 2331 is open: the simulated operator confirms only matchers that
+advise it, and one gave no advice, whereas `confirm-disks` confirms every recovering matcher.

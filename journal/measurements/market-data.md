@@ -1,7 +1,7 @@
-# Market data: first measurements
+# Market data: measurements
 
-Both are single runs on a shared 32-core virtual machine with a load average above 20, so they show only that the design is
-plausible. The targets, at 300,000 requests/s on a cluster, are not measured yet.
+The first two are single runs on a shared 32-core virtual machine with a load average above 20, so they show only that the design is
+plausible. The table at 300,000 requests/s is still incomplete.
 
 ## The feeds alone
 
@@ -37,3 +37,24 @@ With 200 sessions there are only 200 FIX subscribers. The checker found no viola
 
 The entry's timestamp precedes its commit by a round trip and an fsync, so the first figure is an upper bound on the time from
 the commit.
+
+## At 300,000 requests/s
+
+Each row is one run on a 32-core virtual machine that ran nothing else. None of the `market-data` runs is valid.
+
+| command | steal time, % | result |
+| --- | --- | --- |
+| `market-data --rate 300000` | 3 | The cluster collapsed already without learners: 2.5 million rejects with 380=4, and 3 to 20% of the machine idle. It had no overload shedding yet. |
+| The same with 3 matchers, 4 gateways and 1,000 sessions | 2 | Likewise, with 177,000 rejects. With a learner, all 1,010 subscribers stayed connected, and the time from an entry to a subscriber was 16 ms at p50 and 43 ms at p99. |
+| `market-data --rate 150000` | 12 | Valid without learners, with a p99 of 28 ms. With a learner and its subscribers on the same machine, 109,000 rejects. |
+| `feed-rate --gateways 4 --rate 300000` | 7 | The figures of docs/performance.md. The lines of its steady phase were not kept. At the learner kill the matchers were overloaded; the silence was 207 ms, and no subscriber needed a snapshot. |
+
+The bottleneck is the machine: a learner with these subscribers takes over two cores, and the subscribers need their own. The cost to the
+orders therefore needs a separate host for both.
+
+In the second run a restarted learner took 43 s to become current. Its engine has no helper thread, so it applied little more than the load.
+It also wrote two snapshots of 5 to 7 s meanwhile, and ran its warm-up for 9 s. A lagging learner now postpones snapshots, as a recovering matcher
+does. That gain is not measured.
+
+With 2,000 requests/s and 100,000 resting orders, `market-data` passes its checker through a learner's restart in a cancel-on-disconnect, a mass
+cancel and a close.
