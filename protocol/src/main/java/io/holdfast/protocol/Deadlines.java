@@ -50,7 +50,7 @@ public final class Deadlines {
     public static final long UNANSWERED_INPUT_TIMEOUT_NS = 1300 * MILLISECOND_NS;
 
     /** It replaces {@link #RESPONSE_DEADLINE_NS} for a firm that is shed, while the leader commits. */
-    public static final long SHEDDING_RESPONSE_DEADLINE_NS = 1500 * MILLISECOND_NS;
+    public static final long SHEDDING_RESPONSE_DEADLINE_NS = 1350 * MILLISECOND_NS;
 
     /** The promise: every request has a response by then. */
     public static final long MAX_RESPONSE_TIME_NS = 2000 * MILLISECOND_NS;

@@ -38,8 +38,7 @@ class DeadlinesTest {
     @Test
     void loadSheddingStartsBeforeALateResponse() {
         assertThat(Deadlines.MAX_QUEUE_WAIT_NS).isLessThan(Deadlines.RESPONSE_DEADLINE_NS);
-        assertThat(Math.max(Deadlines.MAX_INPUT_WAIT_NS, Deadlines.SHEDDING_RESPONSE_DEADLINE_NS)
-                        + Deadlines.MIN_LEADER_WAIT_NS)
+        assertThat(Deadlines.MAX_INPUT_WAIT_NS + Deadlines.MIN_LEADER_WAIT_NS)
                 .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
     }
 
@@ -54,6 +53,7 @@ class DeadlinesTest {
     void lateResponseLeavesWithinThePromisedTime() {
         long delayNs = Math.max(Deadlines.COPY_STORE_TIMEOUT_NS, Deadlines.RESEND_BARRIER_TIMEOUT_NS);
 
-        assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+        assertThat(Math.max(Deadlines.ORDER_LOOKUP_TIMEOUT_NS, Deadlines.SHEDDING_RESPONSE_DEADLINE_NS) + delayNs)
+                .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
     }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
+import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,29 @@ class OverloadScenarioTest {
         assertThat(run.summarizeAll(windows.getLast()).getRefusedCount()).isPositive();
         assertThat(run.summarizeLightFirms(whole).getRefusedCount()).isZero();
         assertThat(run.simulation.report.getCount("brokers PENDING_NOTICES")).isZero();
+    }
+
+    @Test
+    void keepsTheLeaderIfEveryMatchersEgressIsSaturated() {
+        List<Long> terms = new ArrayList<>();
+        run.runSteps(() -> {
+            run.simulation.cluster.matchers.forEach(matcher -> matcher.setApplyCost(0));
+            setEgressConditions(LinkConditions.IDEAL.withBitsPerSecond(30_000_000));
+            run.offerLoad(0.2, SECOND_NS / 2);
+            terms.add(run.getTerm());
+            run.offerLoad(1.5, 2 * SECOND_NS);
+            setEgressConditions(LinkConditions.IDEAL);
+            run.offerLoad(0.2, SECOND_NS / 2);
+            terms.add(run.getTerm());
+        });
+
+        KnownIssue.expectFailure(
+                "the term", () -> assertThat(terms.getLast()).as("the term").isEqualTo(terms.getFirst()));
+    }
+
+    private void setEgressConditions(LinkConditions conditions) {
+        run.simulation.cluster.matchers.forEach(
+                matcher -> run.simulation.simulator.getNetwork().setEgressConditions(matcher.node, conditions));
     }
 
     @Test

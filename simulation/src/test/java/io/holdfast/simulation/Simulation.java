@@ -92,7 +92,7 @@ final class Simulation {
                 new SiteSchedule(simulation, random).injectFaults();
             } else if (ReplacementSchedule.isUsedBy(seed, plan)) {
                 new ReplacementSchedule(simulation, random).injectFaults();
-            } else if (LagSchedule.isUsedBy(seed, plan)) {
+            } else if (LagSchedule.isUsedBy(seed, plan) && !OverloadSchedule.isUsedBy(seed)) {
                 new LagSchedule(simulation, random).injectFaults();
             } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();

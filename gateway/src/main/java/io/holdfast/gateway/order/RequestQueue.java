@@ -110,10 +110,8 @@ public final class RequestQueue {
         return transmitPosition < urgentEndPosition;
     }
 
-    /** The leader's time to answer counts from {@code waitClockNs}. */
-    public void transmitNext(RequestSubmitter submitter, long waitClockNs) {
+    public void transmitNext(RequestSubmitter submitter) {
         int offset = entries.getOffset(transmitPosition);
-        getBuffer().putLong(offset + WAIT_CLOCK_OFFSET, waitClockNs);
         untransmittedCancelCount -= isCancel(offset) ? 1 : 0;
         int length = getBuffer().getShort(offset + LENGTH_OFFSET);
         long requestNumber = submitter.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
@@ -182,7 +180,7 @@ public final class RequestQueue {
         return getBuffer().getLong(entries.getHeadOffset() + ARRIVAL_OFFSET);
     }
 
-    /** Returns the time of the cluster client's wait clock at which the oldest request was parsed, or transmitted. */
+    /** Returns the time of the cluster client's wait clock at which the oldest request was parsed. */
     public long getHeadWaitClockNs() {
         return getBuffer().getLong(entries.getHeadOffset() + WAIT_CLOCK_OFFSET);
     }

@@ -206,10 +206,8 @@ final class OrderFlow {
         return true;
     }
 
-    /** A request that has waited for the window needs no notice just before a prompt leader answers it. */
     void transmitNext(RequestSubmitter submitter) {
-        queue.transmitNext(
-                submitter, client.isCommittingPromptly() ? client.getWaitClockNs() : queue.getNextWaitClockNs());
+        queue.transmitNext(submitter);
     }
 
     /** Returns the age of the first untransmitted request, or 0. */

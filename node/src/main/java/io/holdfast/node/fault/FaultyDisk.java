@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Delays, blocks or fails the operations of a real disk, as the current {@link MachineFaults} say. */
@@ -91,7 +92,8 @@ final class FaultyDisk implements Disk {
 
     private void interceptSync(String path) {
         waitWhileState(DeviceState.HUNG_SYNC);
-        long delayNs = faults.get().syncDelayNs();
+        long delayNs = faults.get().syncDelayNs()
+                + ThreadLocalRandom.current().nextLong(faults.get().syncJitterNs() + 1);
         if (delayNs > 0) {
             Polling.sleepFor(Duration.ofNanos(delayNs));
         }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *
  * @param maxClusterVersion the release that the node stands for; it is read only at the start
  * @param syncDelayNs added to each fsync
+ * @param syncJitterNs the limit of a random time that is added to each fsync
  * @param diskCapacityBytes the size of the data directory beyond which a file cannot grow
  * @param startEpochNs when these faults replace the node's previous ones, so that several nodes can change at once
  */
@@ -25,11 +26,12 @@ public record MachineFaults(
         long clockOffsetNs,
         int maxClusterVersion,
         long syncDelayNs,
+        long syncJitterNs,
         long diskCapacityBytes,
         NetworkFaults network,
         long startEpochNs) {
-    public static final MachineFaults NONE =
-            new MachineFaults(DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, Long.MAX_VALUE, NetworkFaults.NONE, 0);
+    public static final MachineFaults NONE = new MachineFaults(
+            DeviceState.HEALTHY, 0, ClusterVersion.LATEST, 0, 0, Long.MAX_VALUE, NetworkFaults.NONE, 0);
 
     /** What the disk does with an operation. */
     public enum DeviceState {
@@ -47,6 +49,19 @@ public record MachineFaults(
                 clockOffsetNs,
                 maxClusterVersion,
                 delay.toNanos(),
+                syncJitterNs,
+                diskCapacityBytes,
+                network,
+                startEpochNs);
+    }
+
+    public MachineFaults withSyncJitter(Duration limit) {
+        return new MachineFaults(
+                deviceState,
+                clockOffsetNs,
+                maxClusterVersion,
+                syncDelayNs,
+                limit.toNanos(),
                 diskCapacityBytes,
                 network,
                 startEpochNs);
@@ -54,12 +69,26 @@ public record MachineFaults(
 
     public MachineFaults withDiskCapacity(long byteCount) {
         return new MachineFaults(
-                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, byteCount, network, startEpochNs);
+                deviceState,
+                clockOffsetNs,
+                maxClusterVersion,
+                syncDelayNs,
+                syncJitterNs,
+                byteCount,
+                network,
+                startEpochNs);
     }
 
     public MachineFaults withNetwork(NetworkFaults faults) {
         return new MachineFaults(
-                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, faults, startEpochNs);
+                deviceState,
+                clockOffsetNs,
+                maxClusterVersion,
+                syncDelayNs,
+                syncJitterNs,
+                diskCapacityBytes,
+                faults,
+                startEpochNs);
     }
 
     public static MachineFaults readFile(Path path) {
@@ -71,16 +100,17 @@ public record MachineFaults(
                     Integer.parseInt(fields[2]),
                     Long.parseLong(fields[3]),
                     Long.parseLong(fields[4]),
+                    Long.parseLong(fields[5]),
                     new NetworkFaults(
-                            Arrays.stream(fields[5].split(",", -1))
+                            Arrays.stream(fields[6].split(",", -1))
                                     .filter(port -> !port.isEmpty())
                                     .map(Integer::valueOf)
                                     .toList(),
-                            Boolean.parseBoolean(fields[6]),
                             Boolean.parseBoolean(fields[7]),
-                            Long.parseLong(fields[8]),
-                            Long.parseLong(fields[9])),
-                    Long.parseLong(fields[10]));
+                            Boolean.parseBoolean(fields[8]),
+                            Long.parseLong(fields[9]),
+                            Long.parseLong(fields[10])),
+                    Long.parseLong(fields[11]));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path + ": " + e, e);
         }
@@ -94,6 +124,7 @@ public record MachineFaults(
                         clockOffsetNs,
                         maxClusterVersion,
                         syncDelayNs,
+                        syncJitterNs,
                         diskCapacityBytes,
                         network.dialedPorts().stream().map(String::valueOf).collect(Collectors.joining(",")),
                         network.blocksSending(),
@@ -113,7 +144,14 @@ public record MachineFaults(
 
     public MachineFaults withDeviceState(DeviceState state) {
         return new MachineFaults(
-                state, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, startEpochNs);
+                state,
+                clockOffsetNs,
+                maxClusterVersion,
+                syncDelayNs,
+                syncJitterNs,
+                diskCapacityBytes,
+                network,
+                startEpochNs);
     }
 
     public MachineFaults withClockOffset(Duration offset) {
@@ -122,6 +160,7 @@ public record MachineFaults(
                 offset.toNanos(),
                 maxClusterVersion,
                 syncDelayNs,
+                syncJitterNs,
                 diskCapacityBytes,
                 network,
                 startEpochNs);
@@ -129,11 +168,25 @@ public record MachineFaults(
 
     public MachineFaults withMaxClusterVersion(int version) {
         return new MachineFaults(
-                deviceState, clockOffsetNs, version, syncDelayNs, diskCapacityBytes, network, startEpochNs);
+                deviceState,
+                clockOffsetNs,
+                version,
+                syncDelayNs,
+                syncJitterNs,
+                diskCapacityBytes,
+                network,
+                startEpochNs);
     }
 
     public MachineFaults withStartEpochNs(long epochNs) {
         return new MachineFaults(
-                deviceState, clockOffsetNs, maxClusterVersion, syncDelayNs, diskCapacityBytes, network, epochNs);
+                deviceState,
+                clockOffsetNs,
+                maxClusterVersion,
+                syncDelayNs,
+                syncJitterNs,
+                diskCapacityBytes,
+                network,
+                epochNs);
     }
 }

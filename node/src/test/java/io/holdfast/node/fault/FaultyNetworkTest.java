@@ -129,7 +129,7 @@ class FaultyNetworkTest {
     @Test
     void readsTheFaultsThatWereWritten(@TempDir Path directory) {
         MachineFaults expected = new MachineFaults(
-                MachineFaults.DeviceState.HUNG, 1, 2, 3, 8, new NetworkFaults(List.of(4, 9), true, false, 5, 6), 7);
+                MachineFaults.DeviceState.HUNG, 1, 2, 3, 10, 8, new NetworkFaults(List.of(4, 9), true, false, 5, 6), 7);
         expected.writeFile(directory.resolve("faults"));
         assertThat(MachineFaults.readFile(directory.resolve("faults"))).isEqualTo(expected);
     }

@@ -31,6 +31,7 @@ enum Scenario {
     BUSY_OUTAGE(OutageScenario::runBusyOutage),
     OVERLOAD(OverloadScenario::runOverload),
     REFUSAL_COST(RefusalCostScenario::runComparison),
+    COLLAPSE(CollapseScenario::runPauses),
     SOAK(LoadScenarios::runSoak),
     MAX_RATE(MaxRateScenario::runSearch),
     MATCHER_RATE(MatcherRateScenario::runSearch),
@@ -119,6 +120,7 @@ enum Scenario {
 
     boolean needsFaultFiles() {
         return !faultKinds.isEmpty()
+                || this == COLLAPSE
                 || this == QUIET_FAILOVER
                 || this == LAGGING_MATCHER
                 || this == SITE_LOSS
