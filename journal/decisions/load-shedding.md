@@ -28,3 +28,58 @@ equilibrium `v` is too. That makes the rate fair across gateways without a messa
 | Shedding any queue that stands for a second | It rejects a broker who keeps 8,000 requests outstanding and waits for the answers. Growth tells the two apart. |
 | Shedding after 0.5 s if the arrivals already amount to a second's work | It would shorten the onset, but half a second of a slow leader would cause rejects. |
 | 380=4 for a cancel whose order was rejected | The gateway would have to prove that no earlier request had that ClOrdID, and brokers are told that a cancel is never given up on. |
+
+## What each change gained
+
+These are single runs of `OverloadScenarioTest` as it was being written: 60 sessions, and simulated engines that apply 10,000 requests/s.
+Its workload changed between rows, so only the two figures of one row compare.
+
+| change | figure | before | after |
+| --- | --- | --- | --- |
+| The window stops growing as soon as the backlog passes 50 ms, not at the round's end | Highest backlog before shedding, at 3 times the capacity | 483 ms | About 180 ms |
+| The trigger on a growing queue | Last gateway's first reject, at 1.5 times | 2.5 s | 1.9 s |
+| A later deadline for a shed firm's notices | Notices at the onset, at 3 times | 612 | 144 with 1.5 s, which broke the 2 s behind a resend; 1.35 s remains |
+| Spreads over 500 ms | Answers of a shed firm at three gateways, over those of one at a single gateway | About 1.9 | About 1.3 |
+| The leader tells all gateways of an overload | Cancel p99 at 1.5 times | 393 ms | 132 ms |
+
+With all of them, 92% of the capacity is accepted at 1.5 times, with a cancel p99 of 122 ms, and 77% at 3 times, with 183 ms. Both exclude
+the first 3 s. The fair queue, the window and the handover margin were never run alone.
+
+## On real processes
+
+One run on a 32-core AMD EPYC machine with under 0.1% of steal time: 5 matchers on 2 cores, 12 gateways, 4,000 sessions and 300,000 resting orders.
+`holdfast bench overload --resting 300000 --rate 50000 --duration 20 --warm-up 8` found a capacity of 62,273/s. The deadline for notices was 1.6 s.
+
+| figure | 1.5 times | 3 times | target |
+| --- | --- | --- | --- |
+| Accepted, of the capacity | 72% | 87% | 85%; 70% |
+| Cancel p99 | 3.0 s | 1.8 s | 250 ms |
+| Longest cancel | 3.6 s | 2.8 s | 2 s |
+| Rejects of the five lightest firms | 2,887 | 6,240 | 0 |
+| Their p99 | 2.9 s | 1.1 s | 250 ms |
+| Last reject after the overload | 0.2 s | 0.4 s | 1 s |
+| First responses after more than 2 s | 0 | 1,570 | 0 |
+| Leader changes | 1 | 0 | |
+
+The late responses make the second column invalid as a figure. At 1.5 times, a matcher that was over a second behind with applying became
+the leader, and the throughput stayed below 20,000/s for about 4 s. At 3 times, it fell to 30,000/s while snapshots shared the two cores, and
+a quarter of that load is 47,000 cancels a second.
+
+`holdfast bench collapse --fault-time 12 --warm-up 5` at the venue's size, once, with 1.3% of steal time: no violation and no logout. Eight of nine pauses
+were followed by a normal 2 s, and the worst p99 in those periods was 260 ms. The worst waits were 183 to 395 ms, and 1.8 s once. The run had 494,957 rejects.
+
+## What failed
+
+| attempt | evidence | change |
+| --- | --- | --- |
+| Rejecting each shed session's queue every 40 ms | Most of 4,000 sessions are slow, so a run had a few rejects, and a record costs about an order. Orders fell to 0 to 4,000/s. | Short runs need a waiting cancel, and a credit of four transmitted requests. |
+| Ending load shedding after 0.5 s of wall time | After a stall it needed another second to start, while the late responses took over. Found by reading, after a run that collapsed. | Its clock stops while no leader commits. |
+| Shedding any firm that is overdue for 400 ms | Light firms are overdue too while the first second's cancels drain. | Their arrival rate is compared with the fair rate. Half of that rate still shed them. |
+| Not reading a session whose cancels have waited 250 ms | Its next requests got their notices after over 2 s. | That takes 1,024 cancels and 500 ms. |
+| Confining the JIT's threads with the matchers | The leader applied almost nothing for several seconds of its first overload. | The benchmark gives them other cores. A cold venue on few cores still behaves like that. |
+
+## Open
+
+- The window ignores the followers' apply backlog, so all of them can fall behind a saturated leader.
+- It also ignores a queue in the network. With every matcher's egress at 30 Mbit/s, a simulated overload had 10 leader changes in 5 s.
+- With 60 ms fsyncs at 7,000 requests/s, the late responses after an outage ended in two simulated runs, and lasted until the load's end in a third.

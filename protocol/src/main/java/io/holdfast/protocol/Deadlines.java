@@ -49,7 +49,7 @@ public final class Deadlines {
     /** A connection that a Logon elsewhere waits for is closed if it still has unanswered input. */
     public static final long UNANSWERED_INPUT_TIMEOUT_NS = 1300 * MILLISECOND_NS;
 
-    /** It replaces {@link #RESPONSE_DEADLINE_NS} for a firm that is shed, while the leader commits. */
+    /** It replaces {@link #RESPONSE_DEADLINE_NS} for a firm that is shed, while the leader commits promptly. */
     public static final long SHEDDING_RESPONSE_DEADLINE_NS = 1350 * MILLISECOND_NS;
 
     /** The promise: every request has a response by then. */

@@ -53,7 +53,7 @@ class DeadlinesTest {
     void lateResponseLeavesWithinThePromisedTime() {
         long delayNs = Math.max(Deadlines.COPY_STORE_TIMEOUT_NS, Deadlines.RESEND_BARRIER_TIMEOUT_NS);
 
-        assertThat(Math.max(Deadlines.ORDER_LOOKUP_TIMEOUT_NS, Deadlines.SHEDDING_RESPONSE_DEADLINE_NS) + delayNs)
-                .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+        assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+        assertThat(Deadlines.SHEDDING_RESPONSE_DEADLINE_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
     }
 }

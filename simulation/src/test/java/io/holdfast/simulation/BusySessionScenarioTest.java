@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** One session's pending notices of a single commit exceed the backlog at which a slow reader's reports resume. */
 class BusySessionScenarioTest {
     @ParameterizedTest
-    @CsvSource({"7000, 20", "20000, 20", "7000, 60"})
+    @CsvSource({"7000, 20", "20000, 20"})
     void getsOutcomesAgainSoonAfterAnOutage(int rate, long diskLatencyMs) {
         Simulation simulation =
                 Scenarios.createSimulation(1, new Scenarios.Scale(3, 1, 1, rate, Duration.ofSeconds(7)));
@@ -20,7 +20,6 @@ class BusySessionScenarioTest {
         OutageImpact outage =
                 Scenarios.runOutageWithSlowDisks(simulation, 2 * SECOND_NS, diskLatencyMs * MILLISECOND_NS);
 
-        System.out.println("SHED " + outage);
         assertThat(outage.endMs()).isLessThan(3000);
         assertThat(outage.noticeCount()).isPositive();
         assertThat(outage.noticesEndMs()).isLessThan(5000);

@@ -23,6 +23,9 @@ final class SheddingPolicy {
     /** A firm below this part of the recent fair rate is light. Nearer to it, its queue would drain too slowly. */
     private static final double LIGHT_FIRM_SHARE = 0.65;
 
+    /** Longer than the cancels of an onset take to drain, so the estimate of the fair rate was too high. */
+    private static final long MAX_LIGHT_OVERDUE_PERIOD_NS = 2_000_000_000L;
+
     /** About 32 requests. A shorter queue is rejected only to let a cancel pass, or at {@link #MAX_RUN_WAIT_NS}. */
     private static final int LONG_RUN_BYTES = 5 * 1024;
 
@@ -145,7 +148,7 @@ final class SheddingPolicy {
         }
         boolean isLight =
                 firm.getArrivalRate(nowNs) * firm.getSpread(nowNs) <= LIGHT_FIRM_SHARE * overload.getFairRate();
-        return !isLight && nowNs - firm.promptNs >= MIN_OVERDUE_PERIOD_NS;
+        return nowNs - firm.promptNs >= (isLight ? MAX_LIGHT_OVERDUE_PERIOD_NS : MIN_OVERDUE_PERIOD_NS);
     }
 
     /** A run of rejects costs the matchers about as much as an order, so short ones could take all of their time. */
