@@ -114,6 +114,11 @@ public final class SegmentScanner {
     /** Reads a file at {@code path} that will get the name {@code finalPath}. */
     void readRecords(String finalPath, String path, PositionRange range, RecordHandler handler) {
         selectFile(finalPath, path);
+        continueReading(path, range, handler);
+    }
+
+    /** Like {@link #readRecords} for the file that was read last, whose bytes may come from that read. */
+    void continueReading(String path, PositionRange range, RecordHandler handler) {
         if (SegmentFormat.isCompacted(path) && !records.isCompressed() && !isUncompacted(path)) {
             scanEntries(range, handler);
         } else {

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every record that starts in a part of one slice, from the disk and the memory tail. It belongs to one worker. */
 public final class SliceReader {
@@ -25,6 +26,11 @@ public final class SliceReader {
     private final int segmentSize;
     private final SegmentScanner scanner;
 
+    /** What a read must start with to use the buffered bytes of the previous one. Only the worker uses it. */
+    private @Nullable Continuation continuation;
+
+    private record Continuation(ReportStore store, String path, long position) {}
+
     public SliceReader(Disk disk, StoreConfig config) {
         this.segmentSize = config.segmentSize();
         this.scanner = new SegmentScanner(disk, config);
@@ -42,13 +48,18 @@ public final class SliceReader {
                         (locator, sessionId) -> scan.purgedSessionIds.put(locator, (int) sessionId));
         long segmentIndex = range.start() / segmentSize;
         List<String> paths = List.of(store.files.getPath(segmentIndex), store.files.getPath(segmentIndex + 1));
-        return () -> readRecords(scan, paths, tailPosition, tailBytes);
+        return () -> readRecords(store, scan, paths, tailPosition, tailBytes);
     }
 
-    private void readRecords(Scan scan, List<String> paths, long tailPosition, byte[] tailBytes) {
+    private void readRecords(ReportStore store, Scan scan, List<String> paths, long tailPosition, byte[] tailBytes) {
         PositionRange range = scan.range;
-        scanner.readRecords(
-                paths.getFirst(), new PositionRange(range.start(), Math.min(range.end(), tailPosition)), scan);
+        String path = paths.getFirst();
+        PositionRange fileRange = new PositionRange(range.start(), Math.min(range.end(), tailPosition));
+        if (new Continuation(store, path, range.start()).equals(continuation)) {
+            scanner.continueReading(path, fileRange, scan);
+        } else {
+            scanner.readRecords(path, fileRange, scan);
+        }
         long nextSegmentPosition = range.end() + SegmentFormat.HEADER_SIZE;
         if (range.end() % segmentSize == 0 && nextSegmentPosition < tailPosition) {
             scanner.readRecords(paths.getLast(), new PositionRange(nextSegmentPosition, nextSegmentPosition + 1), scan);
@@ -56,6 +67,9 @@ public final class SliceReader {
         RecordSource.scanBytes(new UnsafeBuffer(tailBytes), tailPosition, scan);
         scan.passPurgedRecords(Long.MAX_VALUE);
         scan.skipTo(range.end());
+        // An uncompressed file may grow, and a gap may be repaired.
+        boolean canContinue = path.startsWith(SegmentFormat.COMPRESSED_PATH_PREFIX) && !scan.hasGap;
+        continuation = canContinue ? new Continuation(store, path, range.end()) : null;
     }
 
     /** Gets the intact records in and around the range, in rising order. */
@@ -65,6 +79,7 @@ public final class SliceReader {
         final MessageHandler handler;
         final NavigableMap<Long, Integer> purgedSessionIds = new TreeMap<>();
         long nextPosition;
+        boolean hasGap;
 
         Scan(PositionRange range, boolean hasFixedEnd, MessageHandler handler) {
             this.hasFixedEnd = hasFixedEnd;
@@ -112,6 +127,7 @@ public final class SliceReader {
 
         void skipTo(long position) {
             if (nextPosition < Math.min(position, range.end())) {
+                hasGap = true;
                 handler.onGap(nextPosition);
                 nextPosition = position;
             }

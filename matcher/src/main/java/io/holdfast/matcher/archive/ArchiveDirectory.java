@@ -23,6 +23,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,6 @@ final class ArchiveDirectory {
 
     // Only the worker uses these.
     private final BlockFinder finder = new BlockFinder();
-    private final BlockFinder readBackFinder = new BlockFinder();
     private final AlignedBuffer output = new AlignedBuffer();
 
     /** Learns whether an operation has succeeded. */
@@ -99,7 +100,7 @@ final class ArchiveDirectory {
         if (file == null) {
             onRead.accept(Optional.empty());
         } else {
-            worker.submit(new ResultTask<>(() -> findBlock(finder, file.getPath(), address), onRead));
+            worker.submit(new ResultTask<>(() -> findBlock(file.getPath(), address), onRead));
         }
     }
 
@@ -146,8 +147,7 @@ final class ArchiveDirectory {
                     temporary.sync();
                 }
             }
-            if (block != null
-                    && findBlock(readBackFinder, temporaryPath, address).isEmpty()) {
+            if (block != null && !hasBlock(temporaryPath, address, block)) {
                 throw createFailure("block " + address.index() + " of " + temporaryPath + " failed its read-back");
             }
             if (endsFile) {
@@ -185,12 +185,18 @@ final class ArchiveDirectory {
         }
     }
 
-    private Optional<ArchiveBlock> findBlock(BlockFinder blockFinder, String path, BlockAddress address) {
+    private Optional<ArchiveBlock> findBlock(String path, BlockAddress address) {
         try (DiskFile file = disk.openExistingDirectFile(path)) {
-            return blockFinder.findBlock(
-                    (target, position) -> readBytes(file, target, position), file.getSize(), address);
+            return finder.findBlock((target, position) -> readBytes(file, target, position), file.getSize(), address);
         } catch (UncheckedIOException e) {
             return Optional.empty();
+        }
+    }
+
+    private boolean hasBlock(String path, BlockAddress address, ArchiveBlock block) {
+        try (DiskFile file = disk.openExistingDirectFile(path)) {
+            DirectBuffer bytes = output.readBytes(file::read, address.expectedOffset(), block.getBytes().length);
+            return bytes.compareTo(new UnsafeBuffer(block.getBytes())) == 0;
         }
     }
 
