@@ -21,8 +21,9 @@ It found a planted wrong quantity in three ways.
 ## The find
 
 `export orders` gave a refused duplicate the first order's side, price and quantity, against the manual. An invalid term of the duplicate replaced that one term,
-so the row showed an order that nobody had sent. It took only plain use. The commit "Export either an order's terms or its request's, never a mixture" addresses
-it; the script was not run again on that.
+so the row showed an order that nobody had sent. It took only plain use. The commit "Export either an order's terms or its request's, never a mixture" ends
+the mixture. On 9081ca85 the script still exits with 1: the row has all of the first order's terms, like its FIX message, and that commit changed the manual to say so.
+No record has the terms that a duplicate asked for.
 
 ## Attempts that found nothing
 
@@ -38,6 +39,25 @@ it; the script was not run again on that.
 | Sites | bb0bf097 | Twice: the leader's site cut off and retired, survivors killed, the site's return and its matchers' replacement. One run of cut-off, paused and killed sites. |
 | Order history | 83020d66 | Two runs with old ClOrdIDs under faults, one with eight closes and no retention. A day of 560,000 requests with UUIDs: status, duplicates and cancels by OrderID after a restart, damaged segments on two of three matchers, each matcher emptied, and a restore; then an export. |
 | Load shedding | 348fd187, 05570b79 | Four runs beside floods of the same firms, two with gateway faults. Two of them had 30,000 recorded rejects for overload, resends included. |
+
+## Compressed segments and promotion
+
+Another model made these attempts on 9081ca85, with three matchers and two gateways, and found nothing. Each ran once unless stated. The large days had one
+session with UUIDs as ClOrdIDs, and the faults fell between its bursts. A *check* compares a resend with the bodies first received, and sends 400 status
+requests, duplicates and cancels by OrderID, 40 of them for the day's first orders.
+
+| attempt | result |
+| --- | --- |
+| 560,000 requests on 0.3.0, a rolling upgrade, four kills of matchers during compression, and 280,000 more requests | A check of 50,000 messages passed. |
+| Then an emptied matcher, and each compressed segment overwritten, truncated or deleted on two of three matchers | A check of all 840,000 passed, and the three copies were equal again. |
+| Then a backup, a restore and a close | A check of 50,000 passed. `audit` had the first order, with and without `--date`. The export had 420,000 orders, two of them with the documented apostrophe. |
+| The same bytes damaged in every matcher's compressed segment | All stopped with the file's name. With one file from a backup, a check of 60,000 passed. |
+| A forced recovery leaves a compressed segment of the abandoned history, and a matcher then downloads a snapshot | Two runs, one with an earlier snapshot: 400 resends each were right. |
+| The promotion of a learner that was killed in a burst, with lost trades and an outage; once after a drill, once with a lost close | In both runs, no OrderID, ExecID, trade ID or MsgSeqNum repeated. Each order's status followed from its session's boundary, and the export had as many trades. Cancels worked before `resume`; new and resent orders were refused. They included a drop copy, cancel-on-disconnect, and Logons with and without 141=Y. |
+| The promotion of an emptied learner that had caught up, after 680,000 requests | It took 9 s. A check of all 680,000 passed. |
+
+If a session's boundary is an OrderCancelReject, its row has an `exec_id` that the broker never got; the ClOrdID identifies it. A third promotion was set aside
+because the checker searched for that ExecID. After a promotion, `audit` exited with 1 and named the lost gateway's messages as in doubt.
 
 ## The 113 reproduction scripts
 
@@ -64,8 +84,9 @@ On fcb93a2b, 103 held as they are, among them all 14 of bugs 113 to 133.
 
 ## Not tried
 
-- **Compressed segments and `promote-standby`**, which landed last. One run of load shedding had the first in its build.
-- The order history with `firms purge`, truncated segments, an upgrade from 0.3.0, or reads from a cold disk.
+- Compression on a full disk, or with faults under load from many sessions.
+- `promote-standby` with `--node-script`, interrupted, from a learner with a damaged segment, or with subscribers.
+- The order history with `firms purge`, or reads from a cold disk.
 - An overload of the matchers by orders; these floods were status requests above a firm's share.
 - Market data with a dictionary's validation, TLS, FIX 4.2 or 5.0, or a fast subscriber during a large sweep.
 - The systemd watchdog, and a survivor's restored disk after `retire-site`.

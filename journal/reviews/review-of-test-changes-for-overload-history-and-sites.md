@@ -47,6 +47,22 @@ A looser check needs a sentence of INTERFACE.md or of an issue.
 | The expected failures of `OverdueCancelScenarioTest` on a slow link, and of a stale suspension, must now pass | Stricter |
 | `FeedChecker`, `ArchiveChecker` | As strict, and stricter |
 
+## From 71f1ce38 to e2dc2186
+
+Another model, which wrote none of the code, compared these rows with the diffs, and ran no test.
+
+| change | verdict |
+| --- | --- |
+| `keepsSheddingThroughALeaderFailure` is an expected failure, with a known issue | It answers item 1, and still counts every notice. The interface is still not met. |
+| `replacesALeaderWhoseEngineHangsDuringAnOverload` counts notices only from the stall on | Looser than a count over the whole run, and no sentence allows the onset's notices. Accepted only while the expected failure above counts them. |
+| `StatusBurstScenarioTest` | The short burst is back as it was. The long one may get 380=4, as "the excess of new orders, replaces and status requests" allows, and each request still needs a response. One answer would satisfy it, so it does not check that "the rest is served". |
+| The overload seeds omit the faulty minority and `LagSchedule` | No earlier seed changes. The cited sentences allow the first and the share of cancels, but say nothing of lagging followers. So no seed has a follower that lags during an overload. |
+| `hasRoomForTheCancelsOfARestrictedFirm` | The removed case is back with its limit of 70%, and there is a further assertion. Stricter. |
+| `appliesEveryCancelWithANotice…` | Allowed by "only if a firm's refused requests would otherwise fill the disk". It is as strict on the valid cancels, but does not check that a cancel of an unknown order gets its outcome after its notice. |
+| In no list: `DeadlinesTest` | The shedding deadline is now added to the longer of the copy and resend timeouts, and no longer to `MIN_LEADER_WAIT_NS`. The limit is still 2 s. |
+| In no list: `DayStartScenarioTest` loses an expected failure | Stricter |
+| New: the expected failure `keepsTheLeaderIfEveryMatchersEgressIsSaturated` | It checks only the term. Its known issue also names cancels of 2.5 s and 380=4 for light firms, which break the section on overload and which it does not assert. |
+
 ## The proofs of [indistinguishable cases](../decisions/indistinguishable-cases.md)
 
 | case | verdict |
