@@ -53,6 +53,7 @@ requests, duplicates and cancels by OrderID, 40 of them for the day's first orde
 | Then a backup, a restore and a close | A check of 50,000 passed. `audit` had the first order, with and without `--date`. The export had 420,000 orders, two of them with the documented apostrophe. |
 | The same bytes damaged in every matcher's compressed segment | All stopped with the file's name. With one file from a backup, a check of 60,000 passed. |
 | A forced recovery leaves a compressed segment of the abandoned history, and a matcher then downloads a snapshot | Two runs, one with an earlier snapshot: 400 resends each were right. |
+| On b576412c: 1,800 undelivered fills among 600,000 requests, a close with a killed matcher, the day's reclaim and compaction, a restart and an emptied matcher | The export had every order, and the broker got every fill in order. |
 | The promotion of a learner that was killed in a burst, with lost trades and an outage; once after a drill, once with a lost close | In both runs, no OrderID, ExecID, trade ID or MsgSeqNum repeated. Each order's status followed from its session's boundary, and the export had as many trades. Cancels worked before `resume`; new and resent orders were refused. They included a drop copy, cancel-on-disconnect, and Logons with and without 141=Y. |
 | The promotion of an emptied learner that had caught up, after 680,000 requests | It took 9 s. A check of all 680,000 passed. |
 

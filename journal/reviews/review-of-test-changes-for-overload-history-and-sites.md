@@ -47,7 +47,7 @@ A looser check needs a sentence of INTERFACE.md or of an issue.
 | The expected failures of `OverdueCancelScenarioTest` on a slow link, and of a stale suspension, must now pass | Stricter |
 | `FeedChecker`, `ArchiveChecker` | As strict, and stricter |
 
-## From 71f1ce38 to e2dc2186
+## From 71f1ce38 to b576412c
 
 Another model, which wrote none of the code, compared these rows with the diffs, and ran no test.
 
@@ -59,8 +59,9 @@ Another model, which wrote none of the code, compared these rows with the diffs,
 | The overload seeds omit the faulty minority and `LagSchedule` | No earlier seed changes. The cited sentences allow the first and the share of cancels, but say nothing of lagging followers. So no seed has a follower that lags during an overload. |
 | `hasRoomForTheCancelsOfARestrictedFirm` | The removed case is back with its limit of 70%, and there is a further assertion. Stricter. |
 | `appliesEveryCancelWithANotice…` | Allowed by "only if a firm's refused requests would otherwise fill the disk". It is as strict on the valid cancels, but does not check that a cancel of an unknown order gets its outcome after its notice. |
-| In no list: `DeadlinesTest` | The shedding deadline is now added to the longer of the copy and resend timeouts, and no longer to `MIN_LEADER_WAIT_NS`. The limit is still 2 s. |
+| In no list: `DeadlinesTest` | Stricter: the shedding deadline plus 600 ms, instead of 400 ms, must stay below 2 s. |
 | In no list: `DayStartScenarioTest` loses an expected failure | Stricter |
+| In no list: `StorageLimitScenarioTest` is split into four classes | No statement was removed or changed. |
 | New: the expected failure `keepsTheLeaderIfEveryMatchersEgressIsSaturated` | It checks only the term. Its known issue also names cancels of 2.5 s and 380=4 for light firms, which break the section on overload and which it does not assert. |
 
 ## The proofs of [indistinguishable cases](../decisions/indistinguishable-cases.md)
