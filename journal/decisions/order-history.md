@@ -59,3 +59,40 @@ Handles were reused only after a close. These relied on that:
 | The close, which hides a reusable ClOrdID when it frees the same text's use | `ShadowedClOrdIds` remembers those whose use was evicted. |
 
 The comparison also found that a listing gave an order without an instrument the symbol of the previous report.
+
+## What it costs
+
+It misses the aim that plain orders lose no rate. `bin/bench-engine`, on 2 million resting orders and an otherwise idle 32-vCPU AMD EPYC, with
+under 0.1 s of steal time in a run:
+
+| commit | million requests/s on one thread | with the helper thread |
+| --- | --- | --- |
+| c4c668bc, without eviction | 0.89 (0.77–0.90) | 1.04 (0.99–1.13) |
+| With eviction, alternating with that, three runs of 7 million | 0.47 (0.41–0.49) | 0.45 (0.40–0.48) |
+| 2d76ecce, which also compresses segments and evicts the report index, two runs of 5 million | 0.44 and 0.48 | Not measured |
+
+The guess was 150 to 200 ns a request, partly regained from a smaller state. It is about 1 µs. The share of the match thread's samples, on a busy machine:
+
+| step | eviction | lookups | what changed |
+| --- | --- | --- | --- |
+| First version | 36% | 8% | |
+| The second row above | 30% | 9% | No read of the empty table of positions, and none of a shard's last slot at each insertion |
+| 2d76ecce | 28% | 6%, without their prefetch | A growth prefetches its pages, and an amendment of an open order skips the lookup of its OrigClOrdID |
+
+No single part is left to remove: the walk of the finished list takes 7%, the index's insertions and growth 9%, and freeing 5%. Two designs remain untried:
+
+- Give the index to the index stage, which would take its lookups, insertions and growth off the match thread.
+- Let the leader log that eviction pauses during a burst. A fixed request rate in the rules would do the same, but suits only one machine.
+
+Memory is 12 to 14 bytes a request by calculation, against a target of 10: about 10 for a ClOrdID, 4 for an OrderID and 16 for a block.
+
+Two runs of `bench matcher-day --matchers 1 --rate 450000`, of 100 million requests and of 24 million with UUIDs, were stopped after 430 s and 170 s
+without figures. That rate is about the engine's whole capacity; the cause was not examined. So the index's load time, which runs on one thread, is
+unmeasured for a large day.
+
+## Charging the reads
+
+| option | outcome |
+| --- | --- |
+| A token bucket in the state, which refuses beyond it | Not built. The refusal of a duplicate would hide its first order's status, and a false hit could refuse a cancel. |
+| The leader tells the gateway of each read, and that slows the firm | Chosen. The gateway charges every message of such a firm, because it learns of a read only after it has passed on a window of requests. |
