@@ -58,7 +58,7 @@ public final class Inbox {
                     + header.version() + ", expected schema " + MessageHeaderDecoder.SCHEMA_ID + " version "
                     + MIN_VERSION + " or later");
         }
-        int minBlockLength = getBlockLength(header.templateId());
+        int minBlockLength = getBlockLength(header.templateId(), header.version());
         if (minBlockLength == UNKNOWN_TEMPLATE && header.version() <= MessageHeaderDecoder.SCHEMA_VERSION) {
             throw new MalformedMessageException("a message has the unknown template " + header.templateId());
         }
@@ -68,11 +68,20 @@ public final class Inbox {
         return minBlockLength != UNKNOWN_TEMPLATE;
     }
 
-    /** Returns the block length in {@link #MIN_VERSION}, which must not grow when a message gains a field. */
-    private static int getBlockLength(int templateId) {
+    /** Returns the block length in {@code version}. A decoder reads every field of the version that the header names. */
+    private static int getBlockLength(int templateId, int version) {
         return switch (templateId) {
-            case StatusDecoder.TEMPLATE_ID -> StatusDecoder.isFenceTermEncodingOffset();
-            case ProbeDecoder.TEMPLATE_ID -> ProbeDecoder.catchUpBacklogNsEncodingOffset();
+            case StatusDecoder.TEMPLATE_ID ->
+                switch (version) {
+                    case 2 -> StatusDecoder.isFenceTermEncodingOffset();
+                    case 3 -> StatusDecoder.forceCommandIdEncodingOffset();
+                    case 4 -> StatusDecoder.stepStartTimeNsEncodingOffset();
+                    default -> StatusDecoder.BLOCK_LENGTH;
+                };
+            case ProbeDecoder.TEMPLATE_ID ->
+                version < ProbeDecoder.catchUpBacklogNsSinceVersion()
+                        ? ProbeDecoder.catchUpBacklogNsEncodingOffset()
+                        : ProbeDecoder.BLOCK_LENGTH;
             case AppendDecoder.TEMPLATE_ID -> AppendDecoder.loadEncodingOffset();
             case AppendAcceptedDecoder.TEMPLATE_ID -> AppendAcceptedDecoder.BLOCK_LENGTH;
             case AppendRejectedDecoder.TEMPLATE_ID -> AppendRejectedDecoder.BLOCK_LENGTH;
