@@ -185,7 +185,7 @@ class SimulatedFeedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DISCONNECTED, 50", "STALE, 1000", "TIMEOUT, 1100"})
+    @CsvSource({"DISCONNECTED, 5", "STALE, 1000", "TIMEOUT, 1100"})
     void subscriberContinuesAtAnotherLearnerWithoutGapOrRepeat(FeedClient.Failure failure, long maxDelayMs) {
         startLearners(4, ClusterVersion.LATEST);
         RecordingSubscriber reference = addSubscriber(0);
@@ -194,7 +194,7 @@ class SimulatedFeedTest {
         waitUntil(() -> subscriber.messagesByNumber.size() > 100);
 
         switch (failure) {
-            case DISCONNECTED -> nodes[1].kill();
+            case DISCONNECTED -> nodes[1].killWithoutCloseDelay();
             case STALE -> learners[1].isConnected = false;
             default -> nodes[1].pause();
         }

@@ -9,6 +9,7 @@ import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.IntSummaryStatistics;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,10 +24,12 @@ class HandoverRuleTest {
 
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
+    private final int memberCount;
     private final int leader;
     private final long term;
 
     HandoverRuleTest(int memberCount) {
+        this.memberCount = memberCount;
         cluster = SimulatedCluster.startLoaded(1, memberCount);
         cluster.runFor(500 * MS);
         network = cluster.simulator.getNetwork();
@@ -36,17 +39,33 @@ class HandoverRuleTest {
 
     @Test
     void replacesLeaderWhoseDelayRisesWithoutAGap() {
+        IntSummaryStatistics delaysMs = IntStream.rangeClosed(1, 10)
+                .map(seed -> raiseDelayUntilTransfer(SimulatedCluster.startLoaded(seed, memberCount)))
+                .summaryStatistics();
+
+        assertThat(delaysMs.getMin()).isGreaterThanOrEqualTo(8);
+        assertThat(delaysMs.getAverage()).isLessThanOrEqualTo(14);
+        assertThat(delaysMs.getMax()).isLessThanOrEqualTo(15);
+    }
+
+    /** Returns the delay in ms at which the leader was replaced. */
+    private static int raiseDelayUntilTransfer(SimulatedCluster cluster) {
+        cluster.runFor(500 * MS);
+        int leader = cluster.findLeader();
+        long term = cluster.getLog(leader).getTerm();
         int delayMs = 0;
         while (cluster.findLeader() == leader && delayMs < 200) {
-            network.setEgressConditions(cluster.getNode(leader), LinkConditions.IDEAL.withDelayNs(++delayMs * MS));
+            cluster.simulator
+                    .getNetwork()
+                    .setEgressConditions(cluster.getNode(leader), LinkConditions.IDEAL.withDelayNs(++delayMs * MS));
             cluster.runFor(100 * MS);
         }
         cluster.runFor(3000 * MS);
 
-        assertThat(delayMs).isBetween(8, 14);
-        assertThat(getTerm()).isEqualTo(term + 1);
+        assertThat(cluster.getLog(cluster.findLeader()).getTerm()).isEqualTo(term + 1);
         assertThat(cluster.getLog(leader).getTransferCount(TransferReason.MAJORITY_DELAY))
                 .isOne();
+        return delayMs;
     }
 
     @Test

@@ -93,6 +93,15 @@ public final class SimulatedNode {
         endProcess(true);
     }
 
+    /** Like {@link #kill}, but the sockets close at once. */
+    public void killWithoutCloseDelay() {
+        SimulatedProcess killedProcess = process;
+        kill();
+        if (killedProcess != null) {
+            killedProcess.closeConnections();
+        }
+    }
+
     /** Power loss: like {@link #kill}, but unsynced writes are lost or torn, and peers hear nothing until a start. */
     public void powerOff() {
         interruptTasks();
