@@ -19,6 +19,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Credentials and roles](decisions/credentials.md)
 - [The scheduled close](decisions/day-close.md)
 - [Changing sessions and instruments](decisions/definition-changes.md)
+- [The disk budget with compressed segments](decisions/disk-budget.md)
 - [The engine as a pipeline](decisions/engine-pipeline.md)
 - [Event loop: spin or block](decisions/event-loop.md)
 - [Shortening a failover](decisions/failover.md)
@@ -32,11 +33,13 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Draining, adding and retiring gateways](decisions/gateway-maintenance.md)
 - [One handover rule](decisions/handover-rule.md)
 - [Held cancels](decisions/held-cancels.md)
+- [Where no rule meets every sentence of the interface](decisions/indistinguishable-cases.md)
 - [The launcher and local nodes](decisions/launcher-and-local-nodes.md)
 - [Leader placement outside the safety code](decisions/leadership-package.md)
 - [Learners](decisions/learners.md)
 - [The leader's bandwidth](decisions/link-compression.md)
 - [Load generator and checker](decisions/load-generator.md)
+- [Load shedding](decisions/load-shedding.md)
 - [Log repair](decisions/log-repair.md)
 - [Log storage](decisions/log-storage.md)
 - [Log time](decisions/log-time.md)
@@ -44,6 +47,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Three threads in the matcher](decisions/matcher-threads.md)
 - [The matching engine's data structures](decisions/matching-engine.md)
 - [Optional fields, routing fields and Text(58)](decisions/order-fields.md)
+- [Finished orders and their ClOrdIDs leave the state](decisions/order-history.md)
 - [Recovery from an outage](decisions/outage-recovery.md)
 - [Running the checks in parallel](decisions/parallel-build.md)
 - [Pending notices after a Logon](decisions/pending-notices.md)
@@ -51,16 +55,21 @@ One design decision each: the problem, every option with its numbers, and what f
 - [What a refused Logon gets](decisions/refused-logons.md)
 - [The replicated log](decisions/replicated-log.md)
 - [Report delivery and flow control at the matcher](decisions/report-delivery.md)
+- [The report index leaves the state](decisions/report-index-leaves.md)
 - [Repairing reports and snapshot images](decisions/report-repair.md)
 - [Report store](decisions/report-store.md)
 - [Late responses](decisions/response-deadline.md)
+- [Runs of responses](decisions/response-runs.md)
 - [Cheaper snapshots, and where a restart spends its time](decisions/restarts.md)
+- [Compressing report segments](decisions/segment-compression.md)
 - [Sequence numbers and the gateway journal](decisions/sequence-numbers.md)
 - [One session's work and the others' latency](decisions/session-isolation.md)
 - [The deterministic simulation](decisions/simulation.md)
+- [Sites, isolation and the retirement of a site](decisions/sites.md)
 - [A simulator that can be slow](decisions/slow-simulation.md)
 - [Smaller snapshots and faster restarts](decisions/snapshot-compression.md)
 - [Snapshots](decisions/snapshots.md)
+- [Promoting a standby](decisions/standby.md)
 - [Changing the state's layout, and the orders' side table](decisions/state-migration.md)
 - [Memory and disk budgets of the matchers](decisions/storage-budgets.md)
 - [Making the checks strict](decisions/strict-checks.md)
@@ -75,9 +84,10 @@ One design decision each: the problem, every option with its numbers, and what f
 Runs and profiles, the worse ones included.
 
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
+- [Attempts to break the feeds, load shedding, the order history and sites](measurements/feeds-overload-history-and-sites-check.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
 - [The independent check](measurements/independent-check.md)
-- [Market data: first measurements](measurements/market-data.md)
+- [Market data: measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
 - [What limits a failover on separate machines](measurements/separate-machines.md)
@@ -91,7 +101,6 @@ Designs that were built and not adopted. Each patch applies to the commit that a
 
 - [late-leader-hedge.patch](experiments/late-leader-hedge.patch)
 - [link-padding.patch](experiments/link-padding.patch)
-- [logon-seeds.patch](experiments/logon-seeds.patch)
 - [orders-ahead-of-records.patch](experiments/orders-ahead-of-records.patch)
 - [snapshot-layers.patch](experiments/snapshot-layers.patch)
 - [symbol-shards.patch](experiments/symbol-shards.patch)
@@ -104,13 +113,20 @@ Models' reviews of designs, proofs and changed tests.
 - [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)
+- [Changed tests: compressed segments](reviews/disk-test-changes.md)
 - [Review of the failover rules](reviews/failover-review.md)
+- [Fsync jitter no longer delays reads and unsynced writes](reviews/jitter-test-change.md)
 - [Tests that changed with the Logon rules](reviews/logon-test-changes.md)
+- [Two tests that passed only on their seed's draws](reviews/lucky-seed-test-changes.md)
 - [Test changes for market data](reviews/market-data-test-changes.md)
 - [Changed tests: membership](reviews/membership-test-changes.md)
+- [Test changes for load shedding](reviews/overload-test-changes.md)
 - [Review of two findings of the record checker](reviews/record-checker-review.md)
 - [Test changes for the records and the end of cluster versions 2 and 3](reviews/records-test-changes.md)
+- [Changed tests of refusals and of the recovery from an outage](reviews/refusal-test-changes.md)
 - [Review of the test changes for bugs 113 to 133](reviews/review-of-test-changes-for-bugs-113-to-133.md)
+- [Review of the test changes for overload, history and sites](reviews/review-of-test-changes-for-overload-history-and-sites.md)
+- [Test changes for sites and isolation](reviews/sites-test-changes.md)
 - [Changed tests of the storage budgets](reviews/storage-test-changes.md)
 - [Reviews of changed tests and of proofs](reviews/test-change-reviews.md)
 
@@ -277,6 +293,7 @@ One bug each: its symptom, cause, fix and test.
 - [The cancels of open orders took more storage than was reserved for them](bugs/bug-cancels-exceed-their-reserve.md)
 - [A step of the majority's clocks ended a reconnect timeout](bugs/bug-clock-step-ends-reconnect-timeout.md)
 - [A gateway ignored the day's start, so a notice dated a finished order wrongly](bugs/bug-clock-step-hides-finished-order.md)
+- [A backward clock step uses up a session's status credit](bugs/bug-clock-step-uses-up-status-credit.md)
 - [Closing a socket after a Logout discarded a lagging reader's output](bugs/bug-close-discards-unread-output.md)
 - [A close restricted a firm that held 2% of the memory budget](bugs/bug-close-restricts-light-firm.md)
 - [A halt or disable erased the unapplied edits of its row](bugs/bug-command-erases-unapplied-edit.md)
