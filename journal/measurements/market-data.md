@@ -47,9 +47,13 @@ Each row is one run on a 32-core virtual machine that ran nothing else. None of 
 | `market-data --rate 300000` | 3 | The cluster collapsed already without learners: 2.5 million rejects with 380=4, and 3 to 20% of the machine idle. It had no overload shedding yet. |
 | The same with 3 matchers, 4 gateways and 1,000 sessions | 2 | Likewise, with 177,000 rejects. With a learner, all 1,010 subscribers stayed connected, and the time from an entry to a subscriber was 16 ms at p50 and 43 ms at p99. |
 | `market-data --rate 150000` | 12 | Valid without learners, with a p99 of 28 ms. With a learner and its subscribers on the same machine, 109,000 rejects. |
-| `feed-rate --gateways 4 --rate 300000` | 7 | The figures of docs/performance.md. The lines of its steady phase were not kept. At the learner kill the matchers were overloaded; the silence was 207 ms, and no subscriber needed a snapshot. |
+| `feed-rate --gateways 4 --rate 300000` | 7 | A snapshot took 2.6 s, with a silence of 17 ms against 14 ms without. The orders' worst wait was 18 ms in both. At the leader kill it was 283 ms, and the silence 29 ms. The lines of the steady phase were not kept. At the learner kill the matchers were overloaded; the silence was 207 ms, and no subscriber needed a snapshot. |
 
-The bottleneck is the machine: a learner with these subscribers takes over two cores, and the subscribers need their own. The cost to the
+docs/performance.md has three later runs of `feed-rate`, at cdfdd9c9. They are much worse: the orders' worst wait in 2 s without a fault was 30 to
+459 ms instead of 18, and their p50 without learners 54 to 212 ms. The order history moved to the report store between the two builds, among other
+changes. That is the first suspect, but nothing is bisected or profiled. In the earlier run a learner's engine took 70 to 80% of a core, so it had little to spare.
+
+In the table's runs the bottleneck is the machine: a learner with these subscribers takes over two cores, and the subscribers need their own. The cost to the
 orders therefore needs a separate host for both.
 
 In the second run a restarted learner took 43 s to become current. Its engine has no helper thread, so it applied little more than the load.
