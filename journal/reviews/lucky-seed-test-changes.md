@@ -29,3 +29,5 @@ Ten seeds check the lower limit, the election count and the transfer reason more
 
 Not checked: no test was run, the counts of 60 runs were not reproduced, the claim that only shifted random draws
 caused the failures was not verified, and neither test was tried against a deliberately introduced defect.
+
+The check of the former leader's term has since been restored. The limit of 15 ms for a single run stays, because release 0.3.0 reaches it too. No larger comparison was run.

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Piles up faults on one minority of the matchers, and repairs none until the brokers have finished their audit. The
@@ -24,6 +25,9 @@ final class MinorityFaultSchedule {
 
     /** Exceeds the time after which a gateway gives a late response, so that each one has a single cause. */
     private static final long FAULT_INTERVAL_NS = 1500 * MILLISECOND_NS;
+
+    /** What the order history serves one firm within a second. A larger audit may be shed. */
+    private static final int MAX_PROMPT_AUDIT_STATUS_COUNT = 1500;
 
     private static final long RESTART_TIMEOUT_NS = 10 * SECOND_NS;
 
@@ -113,12 +117,14 @@ final class MinorityFaultSchedule {
     /** A broker that reads slowly gets late responses from a healthy cluster too. */
     private void checkNoLateResponse(SessionHistory history) {
         Event event = new Event();
+        boolean hasLargeAudit = countAuditStatusRequests(history.getProfile().firm()) > MAX_PROMPT_AUDIT_STATUS_COUNT;
         for (int index = 0;
                 index < history.getEventCount() && !simulation.mayReadSlowly(history.getProfile());
                 index++) {
             boolean isLate = history.getEvent(index, event).isPendingNotice()
                     || (event.getType() == EventType.BUSINESS_REJECT
-                            && event.getCode() == Codes.APPLICATION_NOT_AVAILABLE);
+                            && event.getCode() == Codes.APPLICATION_NOT_AVAILABLE
+                            && !(hasLargeAudit && isAuditStatusRequest(history, event.getLink())));
             Map.Entry<Long, FaultType> fault =
                     isLate && !event.hasFlag(Event.POSS_DUP) ? faultsByTime.floorEntry(event.getTimeNs()) : null;
             if (fault != null && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS) {
@@ -126,5 +132,19 @@ final class MinorityFaultSchedule {
                         .formatted(fault.getValue(), history.getProfile().name(), event));
             }
         }
+    }
+
+    private long countAuditStatusRequests(String firm) {
+        return simulation.getRecording().sessions().stream()
+                .filter(history -> history.getProfile().firm().equals(firm))
+                .flatMapToInt(history -> IntStream.range(0, history.getEventCount())
+                        .filter(index -> isAuditStatusRequest(history, index)))
+                .count();
+    }
+
+    private boolean isAuditStatusRequest(SessionHistory history, int index) {
+        Event request = history.getEvent(Math.max(0, index), new Event());
+        return request.getType() == EventType.STATUS
+                && request.getTimeNs() >= simulation.getRecording().times().auditStartNs();
     }
 }

@@ -62,7 +62,7 @@ class HandoverRuleTest {
         }
         cluster.runFor(3000 * MS);
 
-        assertThat(cluster.getLog(cluster.findLeader()).getTerm()).isEqualTo(term + 1);
+        assertThat(cluster.getLog(leader).getTerm()).isEqualTo(term + 1);
         assertThat(cluster.getLog(leader).getTransferCount(TransferReason.MAJORITY_DELAY))
                 .isOne();
         return delayMs;
