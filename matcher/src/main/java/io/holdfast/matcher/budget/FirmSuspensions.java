@@ -38,6 +38,7 @@ final class FirmSuspensions {
     private long venueBytes;
 
     // What refusals have stored since the last update.
+    private final BitSet recentFirms = new BitSet();
     private long recentMemoryBytes;
     private long recentStoreBytes;
 
@@ -105,12 +106,15 @@ final class FirmSuspensions {
                 .entrySet()
                 .removeIfInt((firmId, startNs) -> !restrictedFirms.get(firmId) && nowNs - startNs >= MIN_DURATION_NS);
         boolean hasUnrestrictedFirm = restrictedFirms.cardinality() < firmCount;
+        // A firm that has stopped fills nothing, even if a snapshot or another firm takes the remaining room.
         accountsByFirm.forEachInt((firmId, account) -> {
-            if (account.wouldFillBudget(demand, budget, firmCount)
-                    || (hasUnrestrictedFirm && account.wouldRestrictAllFirms(demand, budget, venueBytes))) {
+            if (recentFirms.get(firmId)
+                    && (account.wouldFillBudget(demand, budget, firmCount)
+                            || (hasUnrestrictedFirm && account.wouldRestrictAllFirms(demand, budget, venueBytes)))) {
                 startTimesNsByFirm.putIfAbsent(firmId, Long.valueOf(nowNs));
             }
         });
+        recentFirms.clear();
     }
 
     private void countRefusal(int sessionId, int memoryBytes, int storeBytes) {
@@ -124,6 +128,7 @@ final class FirmSuspensions {
             accountsByFirm.put(firmId, account);
         }
         account.addRefusal(memoryBytes, storeBytes);
+        recentFirms.set(firmId);
         recentMemoryBytes += memoryBytes;
         recentStoreBytes += storeBytes;
     }
