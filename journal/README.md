@@ -110,6 +110,7 @@ Designs that were built and not adopted. Each patch applies to the commit that a
 Models' reviews of designs, proofs and changed tests.
 
 - [Attempts to break the fixes of bugs 113 to 133](reviews/attempts-on-bugs-113-to-133.md)
+- [A large audit may be shed beside a faulty minority](reviews/audit-burst-test-change.md)
 - [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)

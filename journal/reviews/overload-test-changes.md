@@ -9,3 +9,4 @@ A model made these changes, and another one reviewed them.
 | The schedules of the new seeds from 35,000,000,000 | | They omit the faulty minority, which forbids every 380=4, and the lagging followers, which need spare capacity to catch up. A tenth of their flow is cancels. | "The excess of new orders, replaces and status requests gets 380=4", and "unless that firm's cancels alone exceed its share of the capacity" | Both of these |
 | `OverloadScenarioTest.keepsSheddingThroughALeaderFailure` and `replacesALeaderWhoseEngineHangsDuringAnOverload` | No pending notice in the whole run | The first is expected to fail on that, as a known issue. The second allows none from the leader's failure on. | No sentence allows those notices. The deadline that avoided them broke the 2 s in seed 35000000003. | Keep a shed firm's late responses in time, and run overload seeds in the tests |
 | The two bursts at 10 Mbit/s of the earlier `OverloadScenarioTest` | The longer one was expected to fail with 380=4 | They were overwritten by mistake, and are now `StatusBurstScenarioTest`. The longer one allows 380=4, and still needs a response to every request. | "The excess of new orders, replaces and status requests gets 380=4" | Both of these |
+| `BulkRequestTest.answersTheStatusOfEveryFinishedOrder` | 280,000 orders, then as many status requests, without waiting for responses. On a busy machine the orders got 380=4. | The same requests and assertions, in batches of 1,000 | "The excess of new orders, replaces and status requests gets 380=4" | Send the bulk status test's requests in batches |

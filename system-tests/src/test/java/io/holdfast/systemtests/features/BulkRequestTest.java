@@ -64,17 +64,8 @@ class BulkRequestTest {
     void answersTheStatusOfEveryFinishedOrder() {
         try (TestCluster cluster = TestCluster.startCluster(1, 1, "");
                 FixClient broker = cluster.logOnNewSession(0)) {
-            sendWhileReading(
-                    broker,
-                    REQUEST_COUNT,
-                    index -> formatBuy("A" + index, SYMBOL, 1, "1") + "|59=3",
-                    () -> expectMessages(broker, 2 * REQUEST_COUNT, "35=8"));
-
-            sendWhileReading(
-                    broker,
-                    REQUEST_COUNT,
-                    index -> formatStatus("A" + index, SYMBOL),
-                    () -> expectMessages(broker, REQUEST_COUNT, "150=I|39=4"));
+            exchangeInBatches(broker, index -> formatBuy("A" + index, SYMBOL, 1, "1") + "|59=3", 2, "35=8");
+            exchangeInBatches(broker, index -> formatStatus("A" + index, SYMBOL), 1, "150=I|39=4");
             broker.expectNoOtherMessage();
         }
     }
@@ -89,6 +80,17 @@ class BulkRequestTest {
                         .anyMatch(response -> !response.hasFields("150=0")))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** A sender that outran the matcher for a second would get 380=4. */
+    private static void exchangeInBatches(
+            FixClient broker, IntFunction<String> requests, int responsesPerRequest, String fields) {
+        for (int firstIndex = 0; firstIndex < REQUEST_COUNT; firstIndex += BATCH_SIZE) {
+            IntStream.range(firstIndex, firstIndex + BATCH_SIZE)
+                    .mapToObj(requests)
+                    .forEach(broker::sendMessage);
+            expectMessages(broker, responsesPerRequest * BATCH_SIZE, fields);
+        }
     }
 
     private static void sendWhileReading(
