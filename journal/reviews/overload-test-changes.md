@@ -10,3 +10,6 @@ A model made these changes, and another one reviewed them.
 | `OverloadScenarioTest.keepsSheddingThroughALeaderFailure` and `replacesALeaderWhoseEngineHangsDuringAnOverload` | No pending notice in the whole run | The first is expected to fail on that, as a known issue. The second allows none from the leader's failure on. | No sentence allows those notices. The deadline that avoided them broke the 2 s in seed 35000000003. | Keep a shed firm's late responses in time, and run overload seeds in the tests |
 | The two bursts at 10 Mbit/s of the earlier `OverloadScenarioTest` | The longer one was expected to fail with 380=4 | They were overwritten by mistake, and are now `StatusBurstScenarioTest`. The longer one allows 380=4, and still needs a response to every request. | "The excess of new orders, replaces and status requests gets 380=4" | Both of these |
 | `BulkRequestTest.answersTheStatusOfEveryFinishedOrder` | 280,000 orders, then as many status requests, without waiting for responses. On a busy machine the orders got 380=4. | The same requests and assertions, in batches of 1,000 | "The excess of new orders, replaces and status requests gets 380=4" | Send the bulk status test's requests in batches |
+
+Another model found the last row allowed, but its coverage reduced: the original bug was a Logout after an unpaced burst, which batches may not trigger.
+It advises unpaced status requests that accept 150=I or 380=4, which is not done yet. It ran no test.
