@@ -22,5 +22,5 @@ that leads after it was not running before it.
 - It fails for a restart of only the process. The host's monotonic clock continues, so a stored offset and boot ID would tell a step from an outage.
 
 The second case is now fixed: each matcher's `Status` carries its pending step, and a restarted one adopts a step from before its start
-(`cancelsAtTheTimeoutIfARestartedMatcherIsTheFirstToLeadAfterAClockStep`). The third is open only if every matcher that saw the step restarts
-before it is logged, as with a single matcher. It needs a file with the offset and the boot ID.
+(`cancelsAtTheTimeoutIfARestartedMatcherIsTheFirstToLeadAfterAClockStep`). `ClockOffsetFile` fixes the third with the offset, the last step and the boot ID
+(`cancelsAtTheTimeoutIfEveryMatcherRestartsAroundAClockStep`). Only the first remains, for which the proof holds.

@@ -3,7 +3,9 @@ package io.holdfast.simulation;
 import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,44 @@ class ReconnectTimeoutScenarioTest {
 
         assertThat(others).contains(getLeader());
         assertCancelsAfterMs(8500 - (venue.simulator.getNowNs() - startNs) / Durations.MILLISECOND_NS);
+    }
+
+    /** The step comes while no process runs, or one process sees it and cannot log it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsAtTheTimeoutIfEveryMatcherRestartsAroundAClockStep(boolean isStepSeen) {
+        long startNs = venue.simulator.getNowNs();
+        matchers.forEach(matcher -> matcher.node.enableBootId());
+        restartMatchers(SimulatedNode::kill, () -> {});
+        if (isStepSeen) {
+            venue.simulator.getNetwork().isolate(matchers.get(0).node);
+            venue.simulator.getNetwork().isolate(matchers.get(1).node);
+            setClockOffsets(matchers, 40);
+            venue.runForMs(100);
+        }
+        restartMatchers(SimulatedNode::kill, () -> setClockOffsets(matchers, 40));
+
+        assertCancelsAfterMs(8500 - (venue.simulator.getNowNs() - startNs) / Durations.MILLISECOND_NS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsAnOutageOfEveryMatcherTowardsTheTimeout(boolean isReboot) {
+        long startNs = venue.simulator.getNowNs();
+        matchers.forEach(matcher -> matcher.node.enableBootId());
+        restartMatchers(SimulatedNode::kill, () -> {});
+        restartMatchers(isReboot ? SimulatedNode::powerOff : SimulatedNode::kill, () -> venue.runForMs(3000));
+
+        assertCancelsAfterMs(8500 - (venue.simulator.getNowNs() - startNs) / Durations.MILLISECOND_NS);
+    }
+
+    private void restartMatchers(Consumer<SimulatedNode> stopNode, Runnable whileStopped) {
+        matchers.forEach(matcher -> stopNode.accept(matcher.node));
+        whileStopped.run();
+        venue.simulator.getNetwork().healAll();
+        matchers.forEach(matcher -> matcher.node.start());
+        venue.cluster.waitUntil("a leader", () -> venue.cluster.findLeader().isPresent());
+        venue.runForMs(100);
     }
 
     private static void setClockOffsets(List<MatcherMember> steppedMatchers, int offsetS) {

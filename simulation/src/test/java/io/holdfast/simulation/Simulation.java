@@ -24,6 +24,8 @@ import java.util.random.RandomGenerator;
 
 /** One run: a cluster, the brokers of {@code holdfast load}, and the verdict on what they recorded. */
 final class Simulation {
+    private static final long FIRST_BOOT_ID_SEED = 36_000_000_000L;
+
     /** The load generator's own timeouts end each phase before this. */
     private static final long PHASE_TIMEOUT_NS = 1000 * SECOND_NS;
 
@@ -77,6 +79,9 @@ final class Simulation {
         ClusterPlan venue = SiteSchedule.hasSites(seed) ? SiteSchedule.addSites(drawnPlan, random) : drawnPlan;
         ClusterPlan plan = SimulatedLearners.isUsedBy(seed) ? SimulatedLearners.addLearners(venue) : venue;
         Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
+        if (seed >= FIRST_BOOT_ID_SEED) {
+            simulation.cluster.matchers.forEach(matcher -> matcher.node.enableBootId());
+        }
         GatewayOperations operations = new GatewayOperations(simulation);
         operations.prepareCluster();
         simulation.runWithFaults(() -> {

@@ -15,7 +15,7 @@ class ClockStepDetectorTest {
     private long monotonicTimeNs;
     private SkippedInterval peerStep = SkippedInterval.NONE;
     private final ClockStepDetector detector =
-            new ClockStepDetector(() -> agreedTimeNs, () -> monotonicTimeNs, () -> peerStep, _ -> {});
+            new ClockStepDetector(() -> agreedTimeNs, () -> monotonicTimeNs, () -> peerStep, _ -> {}, _ -> {});
 
     @Test
     void reportsTheSkippedIntervalAcrossAPeriodWithoutAgreement() {

@@ -25,7 +25,7 @@ class EntryProposerTest {
     private int activeVersion = ClusterVersion.V4;
     private final EntryProposer proposer = new EntryProposer(
             log.toLog(),
-            new ClockStepDetector(() -> nowNs, () -> nowNs, () -> SkippedInterval.NONE, _ -> {}),
+            new ClockStepDetector(() -> nowNs, () -> nowNs, () -> SkippedInterval.NONE, _ -> {}, _ -> {}),
             MAX_ENTRY_LENGTH,
             indexesByEntryNumber::put,
             byteCount -> releasedBytes += byteCount,

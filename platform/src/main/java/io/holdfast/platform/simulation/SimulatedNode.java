@@ -3,6 +3,7 @@ package io.holdfast.platform.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.simulation.Simulator.Delay;
 import java.time.Instant;
@@ -33,6 +34,9 @@ public final class SimulatedNode {
     private @Nullable String stopReason;
     private OptionalLong maxHeapBytes = OptionalLong.empty();
     private long wallClockOffsetNs;
+    private long monotonicOffsetNs;
+    private long bootId;
+    private boolean isBootIdKnown;
     private boolean isPoweredOn = true;
 
     SimulatedNode(Simulator simulator, String name, int index, Function<Environment, ? extends Agent> agentFactory) {
@@ -107,6 +111,7 @@ public final class SimulatedNode {
         interruptTasks();
         endProcess(false);
         isPoweredOn = false;
+        bootId++;
         disk.losePower();
     }
 
@@ -151,9 +156,20 @@ public final class SimulatedNode {
     /** Advances the wall clock and the monotonic clock by {@code deltaNs}, as a fast oscillator or a slew does. */
     public void advanceClocks(long deltaNs) {
         shiftWallClock(deltaNs);
+        monotonicOffsetNs += deltaNs;
         if (process != null) {
             process.advanceNanoTime(deltaNs);
         }
+    }
+
+    /** Gives the processes that start from now on a {@link Clock#findHostOrigin}. */
+    public void enableBootId() {
+        isBootIdKnown = true;
+    }
+
+    Optional<Clock.HostOrigin> findHostOrigin(long processTimeNs) {
+        long hostTimeNs = simulator.getNowNs() + monotonicOffsetNs;
+        return isBootIdKnown ? Optional.of(new Clock.HostOrigin(bootId, hostTimeNs - processTimeNs)) : Optional.empty();
     }
 
     /** Replaces the default of {@link Environment#getMaxHeapBytes}. */

@@ -5,6 +5,7 @@ import io.holdfast.platform.Worker;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -38,6 +39,11 @@ final class SimulatedProcess implements Clock {
     @Override
     public long getEpochNanos() {
         return node.getEpochNanos();
+    }
+
+    @Override
+    public Optional<HostOrigin> findHostOrigin() {
+        return node.findHostOrigin(getNanoTime());
     }
 
     void advanceNanoTime(long deltaNs) {
