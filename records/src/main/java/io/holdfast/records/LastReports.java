@@ -6,6 +6,7 @@ import io.holdfast.control.operator.AuditSource;
 import io.holdfast.control.operator.SessionInfo;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
 import java.io.PrintStream;
 import java.util.List;
 
@@ -24,6 +25,10 @@ public final class LastReports {
                 ReportDecoder report =
                         new ReportDecoder().wrapAndApplyHeader(message.body(), 0, new MessageHeaderDecoder());
                 ReportRows.addReportValues(row.addValue("time", Output.formatTime(report.transactTimeNs())), report);
+                if (report.kind() != ReportKind.EXECUTION) {
+                    // The engine numbers every report, but only an ExecutionReport shows that number as ExecID(17).
+                    row.addValue("exec_id", null);
+                }
             });
             writer.writeRow(row.addValue("session", session.definition().senderCompId())
                     .addValue("firm", session.definition().firm()));

@@ -178,7 +178,8 @@ class LearnerLogTest {
     }
 
     private static LongStream listSeeds() {
-        return LongStream.range(0, Integer.getInteger("holdfast.seedCount", 40));
+        long firstSeed = Long.getLong("holdfast.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("holdfast.seedCount", 40));
     }
 
     private void startCluster(int size) {

@@ -70,6 +70,7 @@ class StandbyTest {
                 .assertExitCode(0);
         TestSession idleSession = cluster.addSession();
         try (FixClient broker = cluster.logOnNewSession(0);
+                FixClient refusedBroker = cluster.logOnNewSession(0);
                 FixClient idleBroker = new FixClient(idleSession)) {
             broker.expectResponse(formatBuy("CLOSED", SYMBOL, 10, "4"), "150=0");
             runInProcess(cluster, "close-day").assertExitCode(0);
@@ -85,6 +86,7 @@ class StandbyTest {
 
             ReceivedMessage lastReport =
                     broker.expectResponse(formatBuy("KEPT", SYMBOL, 10, "5") + GOOD_TILL_CANCEL, "150=0");
+            refusedBroker.expectResponse(formatCancel("REFUSED", "UNKNOWN", SYMBOL), "35=9");
             String feedSession = fetchFeedSession(nodes);
             long commitIndex = nodes.getClient().queryLeader().commitIndex();
             waitUntil(
@@ -107,6 +109,12 @@ class StandbyTest {
                     .singleElement()
                     .asString()
                     .contains("\"KEPT\"", "\"%s\",\"%s\"".formatted(lastReport.getValue(37), lastReport.getValue(17)));
+            assertThat(Files.readAllLines(standbyDirectory.resolve("last-reports.csv")))
+                    .as("a row with an empty exec_id between order_id and trade_id")
+                    .filteredOn(line -> line.contains("\"cancel_reject\""))
+                    .singleElement()
+                    .asString()
+                    .contains("\"REFUSED\",\"UNKNOWN\",\"%s\",\"\",\"0\",\"\",\"0\"".formatted(SYMBOL));
             try (LocalCluster spare = new LocalCluster(standbyDirectory)) {
                 assertThat(spare.getConfig().clusterId())
                         .isNotEqualTo(nodes.getConfig().clusterId());
