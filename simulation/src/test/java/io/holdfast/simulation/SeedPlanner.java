@@ -98,7 +98,7 @@ final class SeedPlanner {
                 config.withLinkCompression(seed % 3 == 1), createMachines(), createMatcherOptions(seed), 256);
     }
 
-    LoadOptions createLoad(ClusterPlan plan) {
+    LoadOptions.Builder createLoadBuilder(ClusterPlan plan) {
         SessionSettings sessions = new SessionSettings(
                 Draws.drawValue(random, List.of(1, 1, 2, 5, 30)),
                 /* useBackup= */ delaysCopies || random.nextInt(3) > 0,
@@ -135,8 +135,7 @@ final class SeedPlanner {
                 .setUsesLongFields(usesLongFields)
                 .setSessions(variesLogons ? sessions.withQuirks(drawQuirks()) : sessions)
                 .setMisbehavior(misbehavior)
-                .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT))
-                .build();
+                .setAudit(new AuditSettings(1, Integer.MAX_VALUE, PROGRESS_TIMEOUT));
     }
 
     private List<InstrumentDefinition> createLongInstruments() {

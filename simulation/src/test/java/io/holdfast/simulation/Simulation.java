@@ -75,10 +75,13 @@ final class Simulation {
                 LateCopySchedule.isUsedBy(seed),
                 SiteSchedule.isUsedBy(seed) ? SiteSchedule.MIN_LOAD_DURATION : Duration.ZERO);
         ControlsSchedule controls = new ControlsSchedule(seed);
-        ClusterPlan drawnPlan = controls.addControls(planner.createClusterPlan(seed));
+        MarketSchedule market = new MarketSchedule(seed);
+        ClusterPlan drawnPlan = market.configureCluster(controls.addControls(planner.createClusterPlan(seed)));
         ClusterPlan venue = SiteSchedule.hasSites(seed) ? SiteSchedule.addSites(drawnPlan, random) : drawnPlan;
         ClusterPlan plan = SimulatedLearners.isUsedBy(seed) ? SimulatedLearners.addLearners(venue) : venue;
-        Simulation simulation = new Simulation(seed, plan, planner.createLoad(plan), printsTrace);
+        LoadOptions.Builder load = planner.createLoadBuilder(plan);
+        market.configureLoad(load);
+        Simulation simulation = new Simulation(seed, plan, load.build(), printsTrace);
         if (seed >= FIRST_BOOT_ID_SEED) {
             simulation.cluster.matchers.forEach(matcher -> matcher.node.enableBootId());
         }
@@ -86,6 +89,7 @@ final class Simulation {
         operations.prepareCluster();
         simulation.runWithFaults(() -> {
             controls.scheduleKillSwitch(simulation);
+            market.scheduleCommands(simulation);
             simulation.learners.ifPresent(SimulatedLearners::startFaults);
             new StorageSchedule(simulation).scheduleShortage();
             LagSchedule.addSyncJitter(simulation);

@@ -1,0 +1,15 @@
+package io.holdfast.simulation;
+
+import io.holdfast.loadgen.options.LoadOptions;
+
+/** One of the market's features in a seed of {@link MarketSchedule}. The methods are called in this order. */
+interface MarketFeature {
+    default ClusterPlan configureCluster(ClusterPlan plan) {
+        return plan;
+    }
+
+    default void configureLoad(LoadOptions.Builder load) {}
+
+    /** Called at the start of the load. */
+    default void scheduleCommands(Simulation simulation) {}
+}
