@@ -1493,6 +1493,22 @@
     <field name="endTimeNs" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Asks a gateway for a ResultPage of RefusedLogon items, in the order of their SenderCompIDs. The page after the last one is empty. -->
+  <sbe:message name="ListRefusedLogons" id="467" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="first" id="2" type="Flag"/>
+    <data name="afterSenderCompId" id="3" type="Text" description="The last one of the previous page"/>
+  </sbe:message>
+
+  <!-- The last Logon with this SenderCompID that the gateway has refused. -->
+  <sbe:message name="RefusedLogon" id="468" sinceVersion="5">
+    <field name="timeNs" id="1" type="int64"/>
+    <field name="count" id="2" type="int64" description="Of refusals with this SenderCompID since the gateway's start"/>
+    <data name="senderCompId" id="3" type="Text" description="Empty if the input was not a FIX message"/>
+    <data name="remoteHost" id="4" type="Text"/>
+    <data name="cause" id="5" type="Text"/>
+  </sbe:message>
+
   <!-- Overload: template IDs 480 to 499. -->
 
   <!-- Order history on disk: template IDs 500 to 519. -->

@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListHistoryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
+import io.holdfast.protocol.sbe.ListRefusedLogonsDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
@@ -53,6 +54,7 @@ public final class OperatorGuard implements LinkHandler {
             ListNumberedMessagesDecoder.TEMPLATE_ID,
             CheckDefinitionsDecoder.TEMPLATE_ID,
             ListHistoryDecoder.TEMPLATE_ID,
+            ListRefusedLogonsDecoder.TEMPLATE_ID,
             QueryGenerationsDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
 

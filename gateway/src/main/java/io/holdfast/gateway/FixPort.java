@@ -1,6 +1,7 @@
 package io.holdfast.gateway;
 
 import io.holdfast.gateway.logon.LogonService;
+import io.holdfast.gateway.logon.RefusedLogons;
 import io.holdfast.gateway.session.SessionMove;
 import io.holdfast.platform.ListeningSocket;
 import io.holdfast.platform.Network;
@@ -37,6 +38,10 @@ final class FixPort {
         this.address = address;
         this.logons = logons;
         socket = openSocket();
+    }
+
+    RefusedLogons getRefusedLogons() {
+        return logons.getRefusedLogons();
     }
 
     boolean isDraining() {

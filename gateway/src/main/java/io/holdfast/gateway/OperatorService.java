@@ -16,6 +16,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DrainGatewayDecoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.ListRefusedLogonsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionDecoder;
@@ -82,6 +83,7 @@ final class OperatorService implements LinkHandler {
             int templateId = Messages.getTemplateId(message, 0);
             switch (templateId) {
                 case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
+                case ListRefusedLogonsDecoder.TEMPLATE_ID -> sendRefusedLogons(link, message);
                 case DrainGatewayDecoder.TEMPLATE_ID -> drainGateway(link, message);
                 case PreloadSessionDecoder.TEMPLATE_ID -> preloadSession(link, message);
                 case MoveSessionDecoder.TEMPLATE_ID -> moveSession(link, message);
@@ -116,6 +118,12 @@ final class OperatorService implements LinkHandler {
                 .clockSkewNs(0)
                 .putNote(note, 0, note.length);
         link.offer(reply, 0, HEADER_LENGTH + status.encodedLength());
+    }
+
+    private void sendRefusedLogons(Link link, DirectBuffer message) {
+        ListRefusedLogonsDecoder query = new ListRefusedLogonsDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
+        int length = fixPort.getRefusedLogons().encodePage(query, reply);
+        OperatorReplies.sendPage(link, query.commandId(), /* nextCursor= */ 0, reply, length);
     }
 
     private void drainGateway(Link link, DirectBuffer message) {

@@ -15,6 +15,7 @@ import io.holdfast.control.NodeNames;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.DefinitionChanges;
 import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.RefusedLogon;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.control.operator.RowChange;
 import io.holdfast.control.operator.RowEditor;
@@ -24,6 +25,9 @@ import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +47,7 @@ import picocli.CommandLine.Parameters;
         description = "List, add, disable, re-key or move FIX sessions, without a restart.",
         subcommands = {
             SessionsCommand.ListSessions.class,
+            SessionsCommand.ListRefusals.class,
             SessionsCommand.Add.class,
             SessionsCommand.Disable.class,
             SessionsCommand.Enable.class,
@@ -55,18 +60,31 @@ import picocli.CommandLine.Parameters;
 public final class SessionsCommand {
     private SessionsCommand() {}
 
-    @Command(name = "list", description = "Print each session's committed sequence numbers, gateway and backlog.")
+    @Command(
+            name = "list",
+            description = "Print each session's sequence numbers, gateway, backlog and last refused Logon.")
     static final class ListSessions extends AdminCommand {
         @Option(names = "--firm", paramLabel = "FIRM", description = "Only the sessions of this firm.")
         private @Nullable String firm;
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            output.printRows(client.listSessions().stream()
+            List<SessionInfo> sessions = client.listSessions();
+            Map<String, RefusedLogon> lastRefusals = new HashMap<>();
+            RefusedLogon.listRefusals(client, file.config())
+                    .forEach(refusal -> lastRefusals.put(refusal.senderCompId(), refusal));
+            output.printRows(sessions.stream()
                     .filter(session ->
                             firm == null || session.definition().firm().equals(firm))
-                    .map(ListSessions::createRow)
+                    .map(session -> addRefusal(
+                            createRow(session),
+                            lastRefusals.get(session.definition().senderCompId())))
                     .toList());
+        }
+
+        private static Row addRefusal(Row row, @Nullable RefusedLogon refusal) {
+            return row.addValue("last_refusal_time", refusal == null ? null : formatRefusalTime(refusal))
+                    .addValue("last_refusal", refusal == null ? null : refusal.cause());
         }
 
         private static Row createRow(SessionInfo session) {
@@ -86,6 +104,34 @@ public final class SessionsCommand {
                     .addValue("next_outbound", session.nextOutboundSeqNum())
                     .addValue("backlog", session.backlogCount());
         }
+    }
+
+    @Command(
+            name = "refusals",
+            description = "Print each gateway's last refused Logon of each SenderCompID, also of unknown ones.")
+    static final class ListRefusals extends AdminCommand {
+        @Override
+        void runCommand(ClusterFile file, OperatorClient client) {
+            client.getStatus(OperatorClient.STATUS_TIMEOUT).nodes().stream()
+                    .filter(node -> node.node().kind() == NodeId.Kind.GATEWAY && node.state() == null)
+                    .forEach(node -> System.err.println(node.node() + " is unreachable, so its refusals are missing"));
+            output.printRows(RefusedLogon.listRefusals(client, file.config()).stream()
+                    .map(refusal -> new Row()
+                            .addValue("time", formatRefusalTime(refusal))
+                            .addValue("sender_comp_id", refusal.senderCompId())
+                            .addValue("gateway", refusal.gateway().toString())
+                            .addValue("remote_host", refusal.remoteHost())
+                            .addValue("count", refusal.count())
+                            .addValue("cause", refusal.cause()))
+                    .toList());
+        }
+    }
+
+    private static String formatRefusalTime(RefusedLogon refusal) {
+        return Instant.EPOCH
+                .plusNanos(refusal.timeNs())
+                .truncatedTo(ChronoUnit.MILLIS)
+                .toString();
     }
 
     /** A command that changes one session. */

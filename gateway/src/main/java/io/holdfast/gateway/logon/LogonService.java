@@ -90,6 +90,7 @@ public final class LogonService {
     private final Int2ObjectHashMap<PendingLogon> claims = new Int2ObjectHashMap<>();
     private final ArrayDeque<PendingLogon> transmitQueue = new ArrayDeque<>();
     private final Set<SessionEntry> movedEntries = new HashSet<>();
+    private final RefusedLogons refusedLogons = new RefusedLogons();
     private final LogoutWriter logoutWriter = new LogoutWriter();
     private final FixMessage logonMessage = new FixMessage();
     private final UnsafeBuffer request = new UnsafeBuffer(new byte[HEADER_LENGTH + LogonEncoder.BLOCK_LENGTH]);
@@ -128,6 +129,10 @@ public final class LogonService {
 
     public SessionScheduler getScheduler() {
         return scheduler;
+    }
+
+    public RefusedLogons getRefusedLogons() {
+        return refusedLogons;
     }
 
     public boolean isDraining() {
@@ -222,10 +227,10 @@ public final class LogonService {
             resubmitLogon(pending, LogonStep.OPEN);
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_INVALID) {
             String problem = pending.claim.request().findProblem(state.nextInboundSeqNum(), state.replySeqNum());
-            refuseInvalidLogon(pending, entry, problem, state.replySeqNum());
+            refuseInvalidLogon(pending, pending.claim, problem, state.replySeqNum());
         } else if (state.logonOutcome() == LogonOutcome.REFUSED_RESET_DUE) {
             refuseInvalidLogon(
-                    pending, entry, "A scheduled reset is due; log on with MsgSeqNum=1", state.replySeqNum());
+                    pending, pending.claim, "A scheduled reset is due; log on with MsgSeqNum=1", state.replySeqNum());
         } else {
             refuseLogon(pending, DisconnectReason.REFUSED_BY_CLUSTER);
         }
@@ -247,7 +252,20 @@ public final class LogonService {
         metrics.logonAttempts.increment();
         startCommitWait(pending);
         pending.unverifiedLogon = logon;
+        logonMessage.parse(new UnsafeBuffer(logon), 0, logon.length);
+        identifySender(pending, logonMessage);
         continueLogon(pending, pending.receivedNs);
+    }
+
+    /** Returns the session that {@code message} names, or null. */
+    @Nullable
+    SessionEntry identifySender(PendingLogon pending, FixMessage message) {
+        SessionEntry entry = directory.findEntry(message.getString(Tags.SENDER_COMP_ID));
+        pending.isSessionKnown = entry != null;
+        pending.senderCompId = entry == null
+                ? RefusalTexts.formatValue(message, Tags.SENDER_COMP_ID)
+                : entry.getDefinition().senderCompId();
+        return entry;
     }
 
     void refuseLogon(PendingLogon pending, DisconnectReason reason) {
@@ -266,14 +284,24 @@ public final class LogonService {
                     LogonResolution.ABANDONED);
         }
         metrics.recordDisconnect(reason);
-        if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
-            LOG.info(
-                    "Refused a Logon of {} from {}: {}",
-                    pending.sessionName,
-                    pending.socket.getRemoteHost(),
-                    pending.problem == null ? reason : reason + ": " + pending.problem);
+        if (pending.senderCompId != null) {
+            recordRefusal(pending, pending.senderCompId, reason);
         }
         pending.socket.close();
+    }
+
+    private void recordRefusal(PendingLogon pending, String senderCompId, DisconnectReason reason) {
+        String cause = pending.problem == null ? RefusalTexts.describeReason(reason) : pending.problem;
+        String host = pending.socket.getRemoteHost();
+        refusedLogons.recordRefusal(senderCompId, pending.isSessionKnown, clock.getEpochNs(), host, cause);
+        if (pending.received && loggedRefusalCount++ < MAX_LOGGED_REFUSALS_PER_SCAN) {
+            LOG.info(
+                    "Refused a Logon of {} from {}: {}: {}",
+                    pending.isSessionKnown ? senderCompId : "an unknown session",
+                    host,
+                    reason,
+                    cause);
+        }
     }
 
     private void restartLogon(BrokerSocket socket, SessionEntry entry, LogonRequest logon, byte[] logonBytes) {
@@ -288,11 +316,12 @@ public final class LogonService {
     /** Returns false after refusing the Logon. */
     private boolean authenticateLogon(PendingLogon pending, SessionEntry entry, DirectBuffer bytes) {
         logonMessage.parse(bytes, 0, bytes.capacity());
-        pending.sessionName = entry.getDefinition().senderCompId();
+        identifySender(pending, logonMessage);
         pending.directoryVersion = directory.getVersion();
         DisconnectReason refusal =
                 authenticator.findRefusal(logonMessage, entry, pending.socket.getRemoteHost(), clock.getNowNs());
         if (refusal != null) {
+            pending.problem = RefusalTexts.describeIdentity(refusal, logonMessage, entry.getDefinition());
             refuseLogon(pending, refusal);
         }
         return refusal == null;
@@ -333,8 +362,10 @@ public final class LogonService {
         pending.unverifiedLogon = null;
         DirectBuffer buffer = new UnsafeBuffer(bytes);
         logonMessage.parse(buffer, 0, bytes.length);
-        SessionEntry entry = directory.findEntry(logonMessage.getString(Tags.SENDER_COMP_ID));
+        SessionEntry entry = identifySender(pending, logonMessage);
         if (entry == null) {
+            pending.problem = RefusalTexts.describeMismatch(
+                    "SenderCompID", Tags.SENDER_COMP_ID, "that of a session", logonMessage);
             refuseLogon(pending, DisconnectReason.INVALID_LOGON);
             return;
         }
@@ -346,7 +377,7 @@ public final class LogonService {
         PendingLogon.Claim claim = new PendingLogon.Claim(entry, logon, buffer);
         if (logon.problem() != null && logonMessage.getFlag(Tags.RESET_SEQ_NUM_FLAG)) {
             // The broker expects number 1, so its Logout takes none of the session's numbers.
-            refuseInvalidLogon(pending, entry, logon.problem(), 1);
+            refuseInvalidLogon(pending, claim, logon.problem(), 1);
         } else {
             claimSession(pending, claim);
         }
@@ -354,7 +385,7 @@ public final class LogonService {
 
     /** {@code logoutSeqNum} is 0 while another gateway serves the session, and so uses its numbers. */
     private void refuseInvalidLogon(
-            PendingLogon pending, SessionEntry entry, @Nullable String problem, long logoutSeqNum) {
+            PendingLogon pending, PendingLogon.Claim claim, @Nullable String problem, long logoutSeqNum) {
         if (logoutSeqNum == 0 && !pending.isRetried) {
             // The broker may have logged out there just before, and the closing record be on its way.
             if (clock.getNowNs() - pending.receivedNs >= DUPLICATE_TIMEOUT_NS
@@ -364,9 +395,12 @@ public final class LogonService {
             }
             return;
         }
-        pending.problem = problem;
+        if (problem != null) {
+            logonMessage.parse(claim.bytes(), 0, claim.bytes().capacity());
+            pending.problem = RefusalTexts.describeInvalidLogon(problem, logonMessage);
+        }
         if (problem != null && logoutSeqNum != 0) {
-            logoutWriter.writeLogout(pending.socket, entry, logoutSeqNum, problem, clock.getEpochNs());
+            logoutWriter.writeLogout(pending.socket, claim.entry(), logoutSeqNum, problem, clock.getEpochNs());
         }
         refuseLogon(pending, DisconnectReason.INVALID_LOGON);
     }

@@ -2,6 +2,7 @@ package io.holdfast.gateway.logon;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.gateway.broker.BrokerSocket;
@@ -29,10 +30,13 @@ final class PendingLogon implements SocketListener {
     @Nullable
     Claim claim;
 
-    /** For log lines. Never text from the broker. */
-    String sessionName = "an unknown session";
+    /** For the operator. Null before any input. Unless {@code isSessionKnown}, it is from {@link RefusalTexts}. */
+    @Nullable
+    String senderCompId;
 
-    /** For log lines: the Text(58) of the Logout, whether or not that is sent. */
+    boolean isSessionKnown;
+
+    /** For the operator: the cause of the refusal, if its {@link DisconnectReason} is not enough. */
     @Nullable
     String problem;
 
@@ -75,12 +79,18 @@ final class PendingLogon implements SocketListener {
             message.getBuffer().getBytes(offset, bytes);
             service.onLogonReceived(this, bytes);
         } else {
+            service.identifySender(this, message);
+            problem = RefusalTexts.describeMismatch("MsgType", Tags.MSG_TYPE, "'A'", message);
             service.refuseLogon(this, DisconnectReason.INVALID_LOGON);
         }
     }
 
     @Override
     public void onGarbledInput(boolean oversized) {
+        if (senderCompId == null) {
+            senderCompId = "";
+        }
+        problem = oversized ? "BodyLength(9) is above the limit" : "The input is not a well-formed FIX message";
         service.refuseLogon(this, DisconnectReason.INVALID_LOGON);
     }
 
