@@ -164,6 +164,9 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Makes a snapshot due now instead of at the next size threshold. */
     void requestSnapshot();
 
+    /** Asks {@code member} for a later snapshot, because the state lacks data for its next entry that no peer supplies. */
+    default void requestStateReplacement(int member) {}
+
     /** Tells whether this member restores a snapshot, and knows of no member that has recovered. */
     default boolean isClusterRestarting() {
         return false;

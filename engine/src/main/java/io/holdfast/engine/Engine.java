@@ -155,6 +155,11 @@ public final class Engine implements Agent {
         return reader.measureDamageStallNs(nowNs);
     }
 
+    /** Tells whether a read of the order history, which the next entry may need, waits for the repair of a record. */
+    public boolean isHistoryUnderRepair() {
+        return getState().matching.getHistory().isRepairing();
+    }
+
     public StorageCounters getStorageCounters() {
         return lifecycle.getCounters();
     }

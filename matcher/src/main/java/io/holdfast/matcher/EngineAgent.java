@@ -150,7 +150,8 @@ final class EngineAgent implements Agent {
                 matcherCount,
                 retiredSet,
                 config.matcherSettings().storage().stopsOnLostReport(),
-                reason -> memberBridge.executeAfterFlush(() -> environment.stopNode(reason)));
+                reason -> memberBridge.executeAfterFlush(() -> environment.stopNode(reason)),
+                member -> log.executeCommand(replicatedLog -> replicatedLog.requestStateReplacement(member)));
         checksumGuard = new ChecksumGuard(index, matcherCount, replica, environment::stopNode);
         leaderTasks = new LeaderTasks(
                 config,

@@ -151,6 +151,11 @@ public final class LearnerLog implements Agent, LinkHandler {
         snapshots.requestSnapshot();
     }
 
+    /** Like {@link ReplicatedLog#requestStateReplacement}. */
+    public void requestStateReplacement(int member) {
+        repair.requestStateReplacement(member, environment.getClock().getNanoTime());
+    }
+
     @Override
     public int doWork(long loopTimeNs) {
         long nowNs = environment.getClock().getNanoTime();

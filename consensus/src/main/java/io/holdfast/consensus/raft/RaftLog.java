@@ -359,6 +359,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void requestStateReplacement(int member) {
+        repair.requestStateReplacement(member, clock.getNanoTime());
+    }
+
+    @Override
     public boolean isClusterRestarting() {
         long nowNs = clock.getNanoTime();
         for (Peer peer : replica.peers) {

@@ -93,6 +93,13 @@ public final class StorageRepair {
         }
     }
 
+    /** See {@link ReplicatedLog#requestStateReplacement}. The repair of a gap has precedence, and chooses its own source. */
+    public void requestStateReplacement(int member, long nowNs) {
+        if (gap == null && !snapshots.isLoading() && installer.canRequestRepair(nowNs)) {
+            installer.requestRepair(member, snapshots.getAppliedIndex() + 1, nowNs);
+        }
+    }
+
     public void onLinkReset(int member) {
         requests.onLinkReset(member);
     }

@@ -110,6 +110,10 @@ public final class SnapshotManager {
         isSnapshotRequested |= phase == Phase.IDLE && hasApplied(minIndex);
     }
 
+    public long getAppliedIndex() {
+        return applier.getAppliedIndex();
+    }
+
     public boolean hasApplied(long index) {
         return isStateLoaded() && applier.getAppliedIndex() >= index;
     }

@@ -108,7 +108,8 @@ public final class LearnerNode implements Agent {
                 matcherCount,
                 binding::getRetiredSet,
                 /* stopsOnLoss= */ false,
-                environment::stopNode);
+                environment::stopNode,
+                log::requestStateReplacement);
         archive = new ArchiveService(config, matcherCount, binding::getRetiredSet, environment, engine, replica);
         addMetrics(environment.getClock());
 

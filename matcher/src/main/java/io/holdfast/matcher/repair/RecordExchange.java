@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -54,6 +55,7 @@ public final class RecordExchange implements LinkHandler {
     private final List<NodeId> members;
     private final IntSupplier retiredSet;
     private final boolean stopsOnLoss;
+    private final IntConsumer replaceState;
     private final LossShutdown shutdown;
     private final RecordServer server;
 
@@ -62,9 +64,13 @@ public final class RecordExchange implements LinkHandler {
 
     private @Nullable Round round;
     private @Nullable String waitReason;
+    private int replacementCount;
     private long nextWarningNs = Long.MIN_VALUE;
 
-    /** {@code stopAfterFlush} stops the node once its links have been written. A learner's {@code selfIndex} is {@code memberCount}. */
+    /**
+     * {@code stopAfterFlush} stops the node once its links have been written. {@code replaceState} asks a member for its snapshot. A
+     * learner's {@code selfIndex} is {@code memberCount}.
+     */
     public RecordExchange(
             Environment environment,
             Engine engine,
@@ -72,7 +78,9 @@ public final class RecordExchange implements LinkHandler {
             int memberCount,
             IntSupplier retiredSet,
             boolean stopsOnLoss,
-            Consumer<String> stopAfterFlush) {
+            Consumer<String> stopAfterFlush,
+            IntConsumer replaceState) {
+        this.replaceState = replaceState;
         this.shutdown = new LossShutdown(memberCount - 1, this::announceLoss, stopAfterFlush);
         this.environment = environment;
         this.engine = engine;
@@ -171,7 +179,7 @@ public final class RecordExchange implements LinkHandler {
             return;
         }
         peer.pendingRound = null;
-        answered.answerCount++;
+        answered.answeredMembers.set(peer.index);
         answered.membersWithoutCopy.set(peer.index, response.isFinal() == Flag.TRUE);
         byte[] records = new byte[response.recordsLength()];
         response.getRecords(records, 0, records.length);
@@ -187,12 +195,14 @@ public final class RecordExchange implements LinkHandler {
                 .toList();
         if (awaitedMembers.isEmpty() && !stopsOnLoss) {
             repairer.skipLostRecord();
-        } else if (!awaitedMembers.isEmpty() && ended.answerCount + 1 >= Membership.getQuorumSize(members.size())) {
+        } else if (!awaitedMembers.isEmpty()
+                && ended.answeredMembers.cardinality() + 1 >= Membership.getQuorumSize(members.size())) {
             // An awaited member may need this one's snapshot before it can tell.
             repairer.extendFileAndPostpone();
         } else {
             repairer.postponeRepair(nowNs);
         }
+        replaceStateIfBlocked(ended);
         String reason = awaitedMembers.isEmpty()
                 ? describeLoss(ended.missing.description())
                 : "the repair of " + ended.missing.description() + " waits for an intact copy from " + awaitedMembers;
@@ -202,6 +212,16 @@ public final class RecordExchange implements LinkHandler {
         } else if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + WARNING_INTERVAL_NS;
             LOG.warn("A report cannot be read: {}", reason);
+        }
+    }
+
+    /** A member that neither has the record nor has lost it may have reclaimed it, which a blocked engine would never get to do. */
+    private void replaceStateIfBlocked(Round ended) {
+        int[] sources = ended.answeredMembers.stream()
+                .filter(member -> !ended.membersWithoutCopy.get(member))
+                .toArray();
+        if (sources.length > 0 && engine.isHistoryUnderRepair()) {
+            replaceState.accept(sources[Math.floorMod(replacementCount++, sources.length)]);
         }
     }
 
@@ -241,8 +261,8 @@ public final class RecordExchange implements LinkHandler {
         final MissingRecord missing;
         final long deadlineNs;
         final BitSet askedMembers = new BitSet();
+        final BitSet answeredMembers = new BitSet();
         final BitSet membersWithoutCopy = new BitSet();
-        int answerCount;
 
         Round(MissingRecord missing, long deadlineNs) {
             this.missing = missing;

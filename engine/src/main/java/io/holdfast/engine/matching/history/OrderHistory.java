@@ -82,7 +82,11 @@ public final class OrderHistory {
 
     /** Tells whether a wait may last longer than a read. */
     public boolean isUnavailable() {
-        return isLoading() || store.isRepairing();
+        return isLoading() || isRepairing();
+    }
+
+    public boolean isRepairing() {
+        return store.isRepairing();
     }
 
     /** Requires a history that is neither empty nor loading. */
