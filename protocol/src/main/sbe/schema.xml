@@ -181,6 +181,11 @@
       <validValue name="NOT_YET">1</validValue>
       <validValue name="STALE_EPOCH">2</validValue>
     </enum>
+    <!-- What an operator can make an instrument do. -->
+    <enum name="InstrumentPhase" encodingType="uint8" sinceVersion="5">
+      <validValue name="CONTINUOUS">0</validValue>
+      <validValue name="HALTED">1</validValue>
+    </enum>
     <!-- The result of an operator command. -->
     <enum name="CommandOutcome" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -476,6 +481,8 @@
            description="The revision of the definitions that the operator has read. Checked only if nextRevision is positive"/>
     <field name="nextRevision" id="5" type="int64" sinceVersion="4"
            description="Their revision once the payload has changed them, or 0 for any higher one"/>
+    <field name="requestId" id="6" type="int64" sinceVersion="5"
+           description="If positive, a repeat with the same value changes nothing and gets the first result"/>
     <data name="payload" id="2" type="Payload"/>
   </sbe:message>
 
@@ -921,6 +928,7 @@
   <sbe:message name="CommandResult" id="102">
     <field name="commandId" id="1" type="int64"/>
     <field name="outcome" id="2" type="CommandOutcome"/>
+    <field name="affectedCount" id="3" type="int64" sinceVersion="5" description="How many orders or instruments the command changed"/>
   </sbe:message>
 
   <!-- Asks the leader to hand over. -->
@@ -1507,6 +1515,48 @@
     <data name="senderCompId" id="3" type="Text" description="Empty if the input was not a FIX message"/>
     <data name="remoteHost" id="4" type="Text"/>
     <data name="cause" id="5" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="SetInstrumentPhase" id="441" sinceVersion="5">
+    <field name="phase" id="1" type="InstrumentPhase"/>
+    <data name="symbols" id="2" type="Attributes" description="Separated by tabs, or empty for all instruments"/>
+    <data name="reason" id="3" type="Text"/>
+  </sbe:message>
+
+  <!-- Cancels the open orders that match all fields other than 0 or empty. At least one is needed. -->
+  <sbe:message name="CancelOrders" id="442" sinceVersion="5">
+    <field name="orderId" id="1" type="int64"/>
+    <data name="firm" id="2" type="Text"/>
+    <data name="senderCompId" id="3" type="Text"/>
+    <data name="symbol" id="4" type="Text"/>
+    <data name="reason" id="5" type="Text"/>
+  </sbe:message>
+
+  <!-- Asks the leader for a ResultPage with a status Report of each open order that matches, as in CancelOrders. -->
+  <sbe:message name="ListOrders" id="443" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+    <field name="orderId" id="3" type="int64"/>
+    <data name="firm" id="4" type="Text"/>
+    <data name="senderCompId" id="5" type="Text"/>
+    <data name="symbol" id="6" type="Text"/>
+  </sbe:message>
+
+  <!-- Asks the leader for a ResultPage of BookLevels: the bids and then the asks, best first. -->
+  <sbe:message name="ListBook" id="444" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+    <field name="isBuy" id="3" type="Flag" description="With a cursor, that of the previous page's last level"/>
+    <field name="price" id="4" type="int64" description="Likewise"/>
+    <data name="symbol" id="5" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="BookLevel" id="445" sinceVersion="5">
+    <field name="isBuy" id="1" type="Flag"/>
+    <field name="price" id="2" type="int64"/>
+    <field name="quantity" id="3" type="int64" description="May be 0"/>
+    <field name="isContinuation" id="4" type="Flag"
+           description="Whether the quantity adds to that of the previous page's last level. Otherwise it replaces any earlier one"/>
   </sbe:message>
 
   <!-- Overload: template IDs 480 to 499. -->

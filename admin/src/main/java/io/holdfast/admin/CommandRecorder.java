@@ -28,7 +28,8 @@ public final class CommandRecorder {
     }
 
     /** Records an applied OperatorCommand. Every replica and every replay writes the same line, which readers merge. */
-    public void recordAppliedCommand(long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome) {
+    public void recordAppliedCommand(
+            long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome, String change) {
         OperatorCommandDecoder command =
                 new OperatorCommandDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
         int payloadOffset = command.limit() + OperatorCommandDecoder.payloadHeaderLength();
@@ -39,6 +40,9 @@ public final class CommandRecorder {
                     .addField("target", "cluster")
                     .addField("outcome", outcome)
                     .addField("id", command.commandId());
+            if (!change.isEmpty()) {
+                event.addField("change", change);
+            }
             recordMessage(event, buffer, payloadOffset, command.payloadLength());
         }
     }

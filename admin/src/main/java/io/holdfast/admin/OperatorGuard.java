@@ -12,6 +12,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.ConfirmBackupDamageDecoder;
+import io.holdfast.protocol.sbe.ListBookDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListCommitDelaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
@@ -19,6 +20,7 @@ import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListHistoryDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
+import io.holdfast.protocol.sbe.ListOrdersDecoder;
 import io.holdfast.protocol.sbe.ListRefusedLogonsDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
@@ -42,6 +44,8 @@ public final class OperatorGuard implements LinkHandler {
             ListSessionsDecoder.TEMPLATE_ID,
             ListInstrumentsDecoder.TEMPLATE_ID,
             ListControlsDecoder.TEMPLATE_ID,
+            ListOrdersDecoder.TEMPLATE_ID,
+            ListBookDecoder.TEMPLATE_ID,
             ListReportsDecoder.TEMPLATE_ID,
             ListClosedDaysDecoder.TEMPLATE_ID,
             ListFailoverDelaysDecoder.TEMPLATE_ID,

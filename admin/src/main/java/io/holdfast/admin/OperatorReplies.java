@@ -15,11 +15,16 @@ public final class OperatorReplies {
     private OperatorReplies() {}
 
     public static void sendResult(Link link, long commandId, CommandOutcome outcome) {
+        sendResult(link, commandId, outcome, 0);
+    }
+
+    public static void sendResult(Link link, long commandId, CommandOutcome outcome, long affectedCount) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + CommandResultEncoder.BLOCK_LENGTH]);
         new CommandResultEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .commandId(commandId)
-                .outcome(outcome);
+                .outcome(outcome)
+                .affectedCount(affectedCount);
         sendReply(link, buffer, buffer.capacity());
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.cli;
 
 import io.holdfast.cli.admin.ApplyConfigCommand;
 import io.holdfast.cli.admin.ArchiveCommand;
+import io.holdfast.cli.admin.BookCommand;
 import io.holdfast.cli.admin.CanStopCommand;
 import io.holdfast.cli.admin.CredentialsCommand;
 import io.holdfast.cli.admin.FirmsCommand;
@@ -11,6 +12,7 @@ import io.holdfast.cli.admin.LearnerCommands;
 import io.holdfast.cli.admin.MembershipCommands;
 import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
+import io.holdfast.cli.admin.OrdersCommand;
 import io.holdfast.cli.admin.ReplaceMatcherCommand;
 import io.holdfast.cli.admin.RetireSiteCommand;
 import io.holdfast.cli.admin.SessionsCommand;
@@ -71,6 +73,8 @@ public final class HoldfastCommand {
             ChaosCommand.class,
             SessionsCommand.class,
             InstrumentsCommand.class,
+            BookCommand.class,
+            OrdersCommand.class,
             FirmsCommand.class,
             ApplyConfigCommand.class,
             AuditCommand.class,

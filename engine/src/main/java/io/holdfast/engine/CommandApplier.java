@@ -6,6 +6,7 @@ import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
+import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -29,11 +30,13 @@ import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
+import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,8 @@ final class CommandApplier {
     private final EngineListener listener;
     private final DefinitionApplier definitions;
     private final ChangeSetApplier changeSets;
+    private final SupervisionApplier supervision;
+    private final CommandEffect effect = new CommandEffect();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     CommandApplier(EngineState state, StepBudget budget, EngineListener listener) {
@@ -59,6 +64,7 @@ final class CommandApplier {
         this.listener = listener;
         this.definitions = new DefinitionApplier(state, listener);
         this.changeSets = new ChangeSetApplier(state, budget, definitions);
+        this.supervision = new SupervisionApplier(state, budget, effect);
     }
 
     /** Applies what the time of an entry causes, before its commands. */
@@ -127,6 +133,17 @@ final class CommandApplier {
 
     private boolean applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
         OperatorCommandDecoder command = new OperatorCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
+        boolean hasRequestId = command.requestId() > 0 && state.version.isAtLeast(ClusterVersion.V5);
+        Optional<CommandResults.Result> firstResult =
+                hasRequestId ? state.commandResults.findResult(command.requestId()) : Optional.empty();
+        if (firstResult.isPresent()) {
+            listener.onCommandApplied(
+                    command.commandId(),
+                    firstResult.get().outcome(),
+                    firstResult.get().affectedCount());
+            return true;
+        }
+        effect.setResult(0, "");
         int payloadOffset = command.limit() + OperatorCommandDecoder.payloadHeaderLength();
         int templateId = MessageValidator.getValidTemplateId(buffer, payloadOffset, command.payloadLength());
         boolean hasRevision = command.nextRevision() > 0 && state.version.isAtLeast(ClusterVersion.V4);
@@ -136,11 +153,15 @@ final class CommandApplier {
         if (hasRevision && outcome == CommandOutcome.OK) {
             state.venue.raiseDefinitionRevision(command.nextRevision());
         }
-        if (outcome != null) {
-            listener.onCommandApplied(command.commandId(), outcome);
-            listener.onOperatorCommand(timestampNs, buffer, offset, outcome);
+        if (outcome == null) {
+            return false;
         }
-        return outcome != null;
+        if (hasRequestId) {
+            state.commandResults.addResult(command.requestId(), outcome, effect.getAffectedCount());
+        }
+        listener.onCommandApplied(command.commandId(), outcome, effect.getAffectedCount());
+        listener.onOperatorCommand(timestampNs, buffer, offset, outcome, effect.getChange());
+        return true;
     }
 
     /** Applies one of the commands that an operator may send. Returns null if it is unfinished. */
@@ -167,6 +188,11 @@ final class CommandApplier {
                 state.closedDays.removeDays(new RemoveArchivedDaysDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .dayCount());
+            case SetInstrumentPhaseDecoder.TEMPLATE_ID ->
+                supervision.setPhase(new SetInstrumentPhaseDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case CancelOrdersDecoder.TEMPLATE_ID ->
+                supervision.cancelOrders(
+                        new CancelOrdersDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CancelFirmOrdersDecoder.TEMPLATE_ID ->
                 cancelFirmOrders(new CancelFirmOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PurgeFirmReportsDecoder.TEMPLATE_ID ->

@@ -26,6 +26,7 @@ public final class Engine implements Agent {
     private final VenueQueries venue;
     private final ReportQueries reports;
     private final ArchiveQueries archive;
+    private final SupervisionQueries supervision;
     private boolean isStopped;
     private long applyTimeNs;
 
@@ -39,6 +40,7 @@ public final class Engine implements Agent {
         this.reader = new ReportReader(environment, lifecycle.getReadWorkers(), lifecycle::getState, config);
         this.sessions = new SessionQueries(lifecycle::getState);
         this.venue = new VenueQueries(lifecycle::getState);
+        this.supervision = new SupervisionQueries(lifecycle::getState);
         this.reports = new ReportQueries(lifecycle::getState, reader, environment.getClock());
         this.archive = new ArchiveQueries(
                 lifecycle::getState,
@@ -51,6 +53,10 @@ public final class Engine implements Agent {
 
     public VenueQueries getVenue() {
         return venue;
+    }
+
+    public SupervisionQueries getSupervision() {
+        return supervision;
     }
 
     public ArchiveQueries getArchive() {

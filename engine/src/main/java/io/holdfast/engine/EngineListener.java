@@ -47,10 +47,11 @@ public interface EngineListener extends SessionListener {
 
     default void onSessionDefined(int sessionId, long version) {}
 
-    default void onCommandApplied(long commandId, CommandOutcome outcome) {}
+    default void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {}
 
-    /** Follows {@link #onCommandApplied}, with the OperatorCommand itself and the time of its entry. */
-    default void onOperatorCommand(long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome) {}
+    /** Follows {@link #onCommandApplied}, except for a repeat, with the OperatorCommand, the time of its entry, and its old and new values if known. */
+    default void onOperatorCommand(
+            long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome, String change) {}
 
     /** This replica's reports differ from the leader's, so it must stop. */
     default void onChecksumMismatch(long logIndex, long expected, long actual) {}

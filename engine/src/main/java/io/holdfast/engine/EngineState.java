@@ -55,6 +55,7 @@ final class EngineState {
     final ClosedDays closedDays;
     final DelayRecords failoverDelays;
     final DelayRecords commitDelays;
+    final CommandResults commandResults;
 
     /** Local to this replica. */
     @Nullable
@@ -128,6 +129,7 @@ final class EngineState {
         });
         this.failoverDelays = DelayRecords.openFailoverDelays(memory, store);
         this.commitDelays = DelayRecords.openCommitDelays(memory, store);
+        this.commandResults = new CommandResults(memory);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 

@@ -8,6 +8,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
+import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -41,6 +42,7 @@ import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
+import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
 import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
@@ -107,6 +109,8 @@ public final class MessageValidator {
                 CloseDayDecoder.class,
                 RemoveArchivedDaysDecoder.class,
                 ResumeTradingDecoder.class,
+                SetInstrumentPhaseDecoder.class,
+                CancelOrdersDecoder.class,
                 CancelFirmOrdersDecoder.class,
                 SetSequenceNumbersDecoder.class,
                 SetGatewayMembershipDecoder.class,

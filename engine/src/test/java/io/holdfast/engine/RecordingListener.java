@@ -16,6 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Records the engine's events. A report that a replay repeats must be the same as the first time. */
 final class RecordingListener implements EngineListener {
+    final List<String> changes = new ArrayList<>();
+    long lastAffectedCount;
     final List<String> events = new ArrayList<>();
     private final Map<Integer, List<ByteBuffer>> reportsBySession = new HashMap<>();
     CommandOutcome lastOutcome;
@@ -53,8 +55,15 @@ final class RecordingListener implements EngineListener {
     }
 
     @Override
-    public void onCommandApplied(long commandId, CommandOutcome outcome) {
+    public void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {
         lastOutcome = outcome;
+        lastAffectedCount = affectedCount;
+    }
+
+    @Override
+    public void onOperatorCommand(
+            long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome, String change) {
+        changes.add(change);
     }
 
     @Override

@@ -153,9 +153,14 @@ final class TestMessages {
     }
 
     static byte[] encodeOperatorCommand(byte[] command) {
+        return encodeOperatorCommand(command, 0);
+    }
+
+    static byte[] encodeOperatorCommand(byte[] command, long requestId) {
         return encodeMessage(buffer -> new OperatorCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .commandId(1)
+                .requestId(requestId)
                 .putPayload(command, 0, command.length)
                 .limit());
     }

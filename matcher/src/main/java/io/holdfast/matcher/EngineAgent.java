@@ -449,13 +449,14 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onCommandApplied(long commandId, CommandOutcome outcome) {
-            operators.onCommandApplied(commandId, outcome);
+        public void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {
+            operators.onCommandApplied(commandId, outcome, affectedCount);
         }
 
         @Override
-        public void onOperatorCommand(long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome) {
-            commandRecorder.recordAppliedCommand(timestampNs, buffer, offset, outcome);
+        public void onOperatorCommand(
+                long timestampNs, DirectBuffer buffer, int offset, CommandOutcome outcome, String change) {
+            commandRecorder.recordAppliedCommand(timestampNs, buffer, offset, outcome, change);
         }
 
         @Override

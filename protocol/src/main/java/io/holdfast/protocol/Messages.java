@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Operations and limits that apply to every message of the schema. */
 public final class Messages {
+    /** Between the symbols of a SetInstrumentPhase. No symbol has a control character. */
+    public static final String SYMBOL_SEPARATOR = "\t";
+
     public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
 
     /** Size of the int32 length before each item of a log entry or batch. The length excludes itself. */

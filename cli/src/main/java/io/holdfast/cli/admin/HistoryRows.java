@@ -54,7 +54,7 @@ final class HistoryRows {
 
     private static Row createCommandRow(HistoryEvent event) {
         Row row = createRow(event);
-        List.of("operator", "target", "outcome", "command")
+        List.of("operator", "target", "outcome", "command", "change")
                 .forEach(name -> row.addValue(name, event.fields().get(name)));
         return row;
     }

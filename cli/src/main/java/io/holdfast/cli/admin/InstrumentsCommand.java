@@ -25,10 +25,11 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast instruments}. Each change is committed first, and then written to instruments.csv if that is here. */
 @Command(
         name = "instruments",
-        description = "List, add, halt or resume instruments, without a restart.",
+        description = "List or add instruments, or set their phase, without a restart.",
         subcommands = {
             InstrumentsCommand.ListInstruments.class,
             InstrumentsCommand.Add.class,
+            PhaseCommand.class,
             InstrumentsCommand.Halt.class,
             InstrumentsCommand.Resume.class
         })
@@ -103,7 +104,7 @@ public final class InstrumentsCommand {
                     output.printResult(verb + " " + symbol + ".", createRow(instrument, activePrice));
                     if (FileStatus.isPresent(file.instrumentsPath())) {
                         if (current.isPresent()) {
-                            InstrumentsFile.putColumn(file.instrumentsPath(), instrument, "halted");
+                            InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), "halted");
                         } else {
                             InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
                         }

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads, writes and edits one kind of CSV file. Columns are found by header name; the first required one is the key. */
@@ -74,28 +74,34 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
 
     /** Replaces the row that has the key of {@code newRow}, or appends {@code newRow}. */
     void putRow(Path file, Map<String, String> newRow) {
-        mergeRow(file, newRow, _ -> newRow);
+        mergeRows(file, List.of(newRow), (_, _) -> newRow);
     }
 
     /** Like {@link #putRow}, but a row that exists keeps its other columns, whose edits may not be applied yet. */
-    void putCell(Path file, Map<String, String> newRow, String column) {
-        mergeRow(file, newRow, oldRow -> {
+    void putCells(Path file, List<Map<String, String>> newRows, String column) {
+        mergeRows(file, newRows, (oldRow, newRow) -> {
             oldRow.put(column, newRow.getOrDefault(column, ""));
             return oldRow;
         });
     }
 
-    private void mergeRow(Path file, Map<String, String> newRow, UnaryOperator<Map<String, String>> updateRow) {
+    private void mergeRows(
+            Path file, List<Map<String, String>> newRows, BinaryOperator<Map<String, String>> updateRow) {
         String keyColumn = requiredColumns.getFirst();
-        String key = newRow.getOrDefault(keyColumn, "");
-        if (!key.equals(stripCell(key))) {
-            // An earlier release committed such names. The row would be read as that of another key.
-            return;
-        }
         Map<String, Map<String, String>> rowsByKey = new LinkedHashMap<>();
         readTable(file).forEach(row -> rowsByKey.put(row.values().getOrDefault(keyColumn, ""), row.values()));
-        rowsByKey.merge(key, newRow, (oldRow, _) -> updateRow.apply(oldRow));
-        writeRows(file, List.copyOf(rowsByKey.values()));
+        boolean isChanged = false;
+        for (Map<String, String> newRow : newRows) {
+            String key = newRow.getOrDefault(keyColumn, "");
+            // An earlier release committed names with outer spaces. Such a row would be read as that of another key.
+            if (key.equals(stripCell(key))) {
+                rowsByKey.merge(key, newRow, updateRow);
+                isChanged = true;
+            }
+        }
+        if (isChanged) {
+            writeRows(file, List.copyOf(rowsByKey.values()));
+        }
     }
 
     /** Returns a row whose required columns hold {@code values}, in order. */

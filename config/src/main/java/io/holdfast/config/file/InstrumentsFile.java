@@ -56,9 +56,9 @@ public final class InstrumentsFile {
         FORMAT.putRow(file, toRow(instrument));
     }
 
-    /** Rewrites one column in the row of {@code instrument}, or appends the row. */
-    public static void putColumn(Path file, InstrumentDefinition instrument, String column) {
-        FORMAT.putCell(file, toRow(instrument), column);
+    /** Rewrites one column in the row of each of {@code instruments}, or appends the row. */
+    public static void putColumn(Path file, List<InstrumentDefinition> instruments, String column) {
+        FORMAT.putCells(file, instruments.stream().map(InstrumentsFile::toRow).toList(), column);
     }
 
     /**

@@ -79,7 +79,7 @@ public final class SessionsFile {
 
     /** Rewrites one column in the row of {@code session}, or appends the row. */
     public static void putColumn(Path file, SessionDefinition session, String column) {
-        FORMAT.putCell(file, toRow(session), column);
+        FORMAT.putCells(file, List.of(toRow(session)), column);
     }
 
     /**

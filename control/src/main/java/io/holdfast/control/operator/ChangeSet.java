@@ -85,8 +85,8 @@ final class ChangeSet {
         List<Requests.NodeRequest> commands = new ArrayList<>();
         chunks.forEach(chunk -> commands.add(Requests.createOperatorCommand(
                 Requests.encodeStageDefinitions(changeSetId, chunk.firstRowIndex(), chunk.items()))));
-        commands.add(
-                Requests.createOperatorCommand(Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision));
+        commands.add(Requests.createOperatorCommand(
+                Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision, /* requestId= */ 0));
         List<CommandOutcome> outcomes = client.commitRequests(leader, commands);
         if (outcomes.contains(CommandOutcome.NOT_LEADER)) {
             throw new UnservedRequestException("the leader changed");

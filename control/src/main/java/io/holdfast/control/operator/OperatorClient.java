@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends authenticated operator requests and waits for their replies. Thread-safe. Every failure is a {@link
- * CommandException}. A request whose reply is lost is never repeated, because it may have been applied.
+ * CommandException}. A request whose reply is lost may have been applied, so it is repeated only if the cluster recognizes repeats.
  */
 public final class OperatorClient implements AutoCloseable {
     public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
@@ -58,7 +58,9 @@ public final class OperatorClient implements AutoCloseable {
     private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
     private final OperatorLinks links;
 
-    private record Page(DirectBuffer items, long nextCursor) {}
+    record Page(DirectBuffer items, long nextCursor) {}
+
+    record CommandResult(CommandOutcome outcome, long affectedCount) {}
 
     public OperatorClient(ClusterConfig config) {
         this.config = config;
@@ -123,17 +125,48 @@ public final class OperatorClient implements AutoCloseable {
         return readOutcome(awaitReply(node, sendRequest(node, request)));
     }
 
-    /** Commits one log command, and throws unless the outcome is OK. */
-    public void commitCommand(DirectBuffer command, String description) {
-        checkOutcome(commitRequest(Requests.createOperatorCommand(command)), description);
+    /** Commits one log command, and returns how many orders or instruments it changed. Throws unless the outcome is OK. */
+    public long commitCommand(DirectBuffer command, String description) {
+        CommandResult result = commitRequest(requestId -> Requests.createOperatorCommand(command, requestId));
+        checkOutcome(result.outcome(), description);
+        return result.affectedCount();
     }
 
-    CommandOutcome commitRequest(NodeRequest command) {
-        // NOT_LEADER proves that the command can never commit, so the next attempt cannot apply it twice.
-        return Polling.pollUntil(
-                () -> commitRequests(findLeader(), List.of(command)).getFirst(),
-                attempt -> attempt != CommandOutcome.NOT_LEADER,
-                REQUEST_TIMEOUT);
+    /** Sends the command of {@code requestFactory}, which takes its request ID, until a leader has applied it once. */
+    CommandResult commitRequest(LongFunction<NodeRequest> requestFactory) {
+        NodeRequest command = requestFactory.apply(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+        long startNs = System.nanoTime();
+        UnservedRequestException lostReply = null;
+        while (true) {
+            NodeStatus leader = lostReply == null ? queryLeader() : queryLeaderOrThrow(lostReply);
+            try {
+                CommandResult result = readResult(awaitReply(leader.node(), sendRequest(leader.node(), command)));
+                // NOT_LEADER proves that this attempt can never commit.
+                if (result.outcome() != CommandOutcome.NOT_LEADER
+                        || (lostReply == null && System.nanoTime() - startNs >= REQUEST_TIMEOUT.toNanos())) {
+                    return result;
+                }
+            } catch (UnservedRequestException e) {
+                if (leader.activeVersion() < ClusterVersion.V5) {
+                    throw e;
+                }
+                lostReply = e;
+            }
+            if (lostReply != null && System.nanoTime() - startNs >= RETRY_TIMEOUT.toNanos()) {
+                throw lostReply;
+            }
+            Polling.sleepFor(RETRY_DELAY);
+        }
+    }
+
+    /** That a command has no known outcome matters more than the lack of a leader. */
+    private NodeStatus queryLeaderOrThrow(UnservedRequestException lostReply) {
+        try {
+            return queryLeader();
+        } catch (CommandException e) {
+            lostReply.addSuppressed(e);
+            throw lostReply;
+        }
     }
 
     /** Commits log commands in order, and returns the outcome of each. */
@@ -339,7 +372,7 @@ public final class OperatorClient implements AutoCloseable {
                 .exceptionally(_ -> List.of());
     }
 
-    private Page readPage(NodeId node, NodeRequest request) {
+    Page readPage(NodeId node, NodeRequest request) {
         return decodePage(node, awaitReply(node, sendRequest(node, request)));
     }
 
@@ -385,9 +418,13 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     private static CommandOutcome readOutcome(DirectBuffer reply) {
-        return new CommandResultDecoder()
-                .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())
-                .outcome();
+        return readResult(reply).outcome();
+    }
+
+    private static CommandResult readResult(DirectBuffer reply) {
+        CommandResultDecoder result =
+                new CommandResultDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
+        return new CommandResult(result.outcome(), Math.max(0, result.affectedCount()));
     }
 
     private static String describeFailure(@Nullable Throwable failure) {

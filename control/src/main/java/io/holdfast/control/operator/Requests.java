@@ -254,20 +254,27 @@ public final class Requests {
     }
 
     static NodeRequest createOperatorCommand(DirectBuffer command) {
-        return createOperatorCommand(command, 0, 0);
+        return createOperatorCommand(command, 0);
+    }
+
+    /** Of several commands with one positive {@code requestId}, the cluster applies only the first. */
+    static NodeRequest createOperatorCommand(DirectBuffer command, long requestId) {
+        return createOperatorCommand(command, 0, 0, requestId);
     }
 
     /** The command is applied only if the definitions still have {@code revision}. */
-    static NodeRequest createOperatorCommand(DirectBuffer command, DefinitionRevision revision) {
-        return createOperatorCommand(command, revision.getClusterRevision(), revision.getNextRevision());
+    static NodeRequest createOperatorCommand(DirectBuffer command, DefinitionRevision revision, long requestId) {
+        return createOperatorCommand(command, revision.getClusterRevision(), revision.getNextRevision(), requestId);
     }
 
-    private static NodeRequest createOperatorCommand(DirectBuffer command, long expectedRevision, long nextRevision) {
+    private static NodeRequest createOperatorCommand(
+            DirectBuffer command, long expectedRevision, long nextRevision, long requestId) {
         return commandId -> encodeMessage((buffer, header) -> new OperatorCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .expectedRevision(expectedRevision)
                 .nextRevision(nextRevision)
+                .requestId(requestId)
                 .putPayload(command, 0, command.capacity())
                 .limit());
     }
@@ -382,7 +389,7 @@ public final class Requests {
     }
 
     /** {@code encoder} writes one message at offset 0 and returns its end. */
-    private static DirectBuffer encodeMessage(ToIntBiFunction<MutableDirectBuffer, MessageHeaderEncoder> encoder) {
+    static DirectBuffer encodeMessage(ToIntBiFunction<MutableDirectBuffer, MessageHeaderEncoder> encoder) {
         return encodeDefinition((buffer, _) -> encoder.applyAsInt(buffer, new MessageHeaderEncoder()));
     }
 }

@@ -27,7 +27,9 @@ public final class RowEditor {
                     leader -> new Plan(DefinitionRevision.readRevision(file, leader), planEdit.apply(leader.node())));
             DefinitionRevision revision = plan.revision();
             Edit edit = plan.edit();
-            outcome = client.commitRequest(Requests.createOperatorCommand(edit.command(), revision));
+            outcome = client.commitRequest(
+                            requestId -> Requests.createOperatorCommand(edit.command(), revision, requestId))
+                    .outcome();
             if (outcome == CommandOutcome.OK) {
                 edit.afterCommit().run();
                 revision.saveAfterRowEdit();

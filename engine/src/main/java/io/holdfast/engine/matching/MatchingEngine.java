@@ -51,6 +51,7 @@ public final class MatchingEngine {
     private final OrderCommands commands;
     private final RequestHandler handler;
     private final VenueControls controls;
+    private final Supervision supervision;
     private final FeedSessions feedSessions;
     private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
@@ -118,6 +119,7 @@ public final class MatchingEngine {
                 new DropCopyStatus(state, resolver, sweeps, reports, sink::isVenueDropCopy),
                 reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
+        supervision = new Supervision(state, closer, sweeps, statusPublisher, reports);
         feedSessions = new FeedSessions(
                 state.bookEvents,
                 state.counters,
@@ -177,6 +179,10 @@ public final class MatchingEngine {
 
     public VenueControls getControls() {
         return controls;
+    }
+
+    public Supervision getSupervision() {
+        return supervision;
     }
 
     public FeedSessions getFeedSessions() {

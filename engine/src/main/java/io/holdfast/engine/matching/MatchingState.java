@@ -123,6 +123,12 @@ final class MatchingState {
         return new ClOrdIdRecorder(rules, counters, orders, sessionOrders, clOrdIds, positions, resolver);
     }
 
+    /** Tells whether an open order only waits for the report of its cancel. */
+    boolean isCancelled(int order) {
+        int sessionId = orders.getSessionId(order);
+        return barriers.isCancelled(sessionId, order) || selfTradeCancels.isCancelled(sessionId, order);
+    }
+
     boolean isAtOpenOrderLimit(int sessionId) {
         return policies.isAtOpenOrderLimit(sessionId, sessionOrders.getOrderCount(sessionId));
     }

@@ -7,7 +7,10 @@ import io.holdfast.engine.ReportConsumer;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.BookLevelEncoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.ListBookDecoder;
+import io.holdfast.protocol.sbe.ListOrdersDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
@@ -15,7 +18,9 @@ import io.holdfast.protocol.sbe.ReportDeliveryEncoder;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.SessionDefinitionDecoder;
 import io.holdfast.protocol.sbe.SessionInfoEncoder;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,6 +31,8 @@ final class Listings {
     private static final int MAX_DEFINITIONS_PER_PAGE = 32;
 
     private static final int MAX_RECENT_REPORTS_PER_PAGE = 128;
+    private static final int MAX_ORDERS_PER_PAGE =
+            ResultPageBuilder.MAX_ITEM_BYTES / (Messages.LENGTH_PREFIX_SIZE + Messages.MAX_REQUEST_LENGTH);
     private static final int MAX_SESSION_BYTES_PER_PAGE = 32 * 1024;
     private static final int MAX_ITEM_LENGTH = 4096;
 
@@ -66,6 +73,34 @@ final class Listings {
                 cursor,
                 engine.getVenue().getControlCount(),
                 index -> engine.getVenue().encodeControl(index, item, 0));
+    }
+
+    void listOrders(Link link, ListOrdersDecoder request) {
+        listPage(
+                link,
+                request.commandId(),
+                request.cursor(),
+                page -> engine.getSupervision()
+                        .listOrders(
+                                request,
+                                MAX_ORDERS_PER_PAGE,
+                                (_, buffer, offset, length) ->
+                                        page.addItem(new UnsafeBuffer(buffer, offset, length), length)));
+    }
+
+    void listBook(Link link, ListBookDecoder request) {
+        BookLevelEncoder level = new BookLevelEncoder().wrapAndApplyHeader(item, 0, headerEncoder);
+        listPage(
+                link,
+                request.commandId(),
+                request.cursor(),
+                page -> engine.getSupervision().listBook(request, (isBuy, price, quantity, isContinuation) -> {
+                    level.isBuy(Messages.toFlag(isBuy))
+                            .price(price)
+                            .quantity(quantity)
+                            .isContinuation(Messages.toFlag(isContinuation));
+                    page.addItem(item, level.limit());
+                }));
     }
 
     void listDelays(DelayRecords delays, Link link, long commandId, long cursor) {
@@ -130,6 +165,17 @@ final class Listings {
             index++;
         }
         page.sendPage(index, itemCount);
+    }
+
+    /** {@code fillPage} adds no more than fits, and returns the next cursor, or nothing if the request's subject is unknown. */
+    private void listPage(Link link, long commandId, long cursor, Function<ResultPageBuilder, OptionalLong> fillPage) {
+        if (!refuseRequest(link, commandId, cursor)) {
+            ResultPageBuilder page = new ResultPageBuilder(link, commandId);
+            fillPage.apply(page)
+                    .ifPresentOrElse(
+                            nextCursor -> page.sendPage(nextCursor, Long.MAX_VALUE),
+                            () -> OperatorReplies.sendResult(link, commandId, CommandOutcome.NOT_FOUND));
+        }
     }
 
     /** Answers a request that cannot be served, and returns whether it did. */

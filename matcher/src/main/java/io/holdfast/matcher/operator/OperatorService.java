@@ -13,6 +13,7 @@ import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
+import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -23,12 +24,14 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ForceRecoveryDecoder;
+import io.holdfast.protocol.sbe.ListBookDecoder;
 import io.holdfast.protocol.sbe.ListClosedDaysDecoder;
 import io.holdfast.protocol.sbe.ListCommitDelaysDecoder;
 import io.holdfast.protocol.sbe.ListControlsDecoder;
 import io.holdfast.protocol.sbe.ListFailoverDelaysDecoder;
 import io.holdfast.protocol.sbe.ListInstrumentsDecoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
+import io.holdfast.protocol.sbe.ListOrdersDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -72,6 +75,8 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ListSessionsDecoder.class)
             .allowMessage(ListInstrumentsDecoder.class)
             .allowMessage(ListControlsDecoder.class)
+            .allowMessage(ListOrdersDecoder.class)
+            .allowMessage(ListBookDecoder.class)
             .allowMessage(ListReportsDecoder.class)
             .allowMessage(ListNumberedMessagesDecoder.class);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -182,6 +187,10 @@ public final class OperatorService implements LinkHandler {
                         link,
                         listControls.wrapAndApplyHeader(buffer, offset, header).commandId(),
                         listControls.cursor());
+            case ListOrdersDecoder.TEMPLATE_ID ->
+                listings.listOrders(link, new ListOrdersDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case ListBookDecoder.TEMPLATE_ID ->
+                listings.listBook(link, new ListBookDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ListReportsDecoder.TEMPLATE_ID -> {
                 listReports.wrapAndApplyHeader(buffer, offset, header);
                 return selectListings(listReports.allowsStale())
@@ -216,8 +225,8 @@ public final class OperatorService implements LinkHandler {
         backupRequests.endBackup(link);
     }
 
-    public void onCommandApplied(long commandId, CommandOutcome outcome) {
-        pendingCommands.onCommandApplied(commandId, outcome);
+    public void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {
+        pendingCommands.onCommandApplied(commandId, outcome, affectedCount);
     }
 
     public void sendResults() {
@@ -298,6 +307,7 @@ public final class OperatorService implements LinkHandler {
         return switch (Messages.getTemplateId(buffer, payloadOffset)) {
             case CloseDayDecoder.TEMPLATE_ID,
                     CancelFirmOrdersDecoder.TEMPLATE_ID,
+                    CancelOrdersDecoder.TEMPLATE_ID,
                     PurgeFirmReportsDecoder.TEMPLATE_ID,
                     ResumeTradingDecoder.TEMPLATE_ID -> true;
             default -> false;

@@ -25,7 +25,7 @@ final class PendingCommands {
 
     private record PendingCommand(Link link, long operatorCommandId, long term) {}
 
-    private record Result(PendingCommand command, CommandOutcome outcome, long logIndex) {}
+    private record Result(PendingCommand command, CommandOutcome outcome, long affectedCount, long logIndex) {}
 
     private final Map<Long, PendingCommand> commandsById = new LinkedHashMap<>();
     private final OperatorCommandEncoder encoder = new OperatorCommandEncoder();
@@ -57,6 +57,7 @@ final class PendingCommands {
                 .operatorName(link.getPeerCredential().name())
                 .expectedRevision(request.expectedRevision())
                 .nextRevision(request.nextRevision())
+                .requestId(request.requestId())
                 .putPayload(payload, 0, payload.capacity());
         if (commandsById.size() + results.size() == MAX_PENDING_COUNT
                 || entryCommandCount == MAX_COMMANDS_PER_ENTRY
@@ -68,10 +69,11 @@ final class PendingCommands {
         return true;
     }
 
-    void onCommandApplied(long commandId, CommandOutcome outcome) {
+    void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {
         PendingCommand command = commandsById.remove(commandId);
         if (command != null) {
-            results.add(new Result(command, outcome, outcome == CommandOutcome.OK ? log.getCommitIndex() : 0));
+            results.add(new Result(
+                    command, outcome, affectedCount, outcome == CommandOutcome.OK ? log.getCommitIndex() : 0));
         }
     }
 
@@ -79,7 +81,11 @@ final class PendingCommands {
     void sendResults() {
         while (!results.isEmpty() && log.isConfirmable(results.element().logIndex())) {
             Result result = results.remove();
-            OperatorReplies.sendResult(result.command().link(), result.command().operatorCommandId(), result.outcome());
+            OperatorReplies.sendResult(
+                    result.command().link(),
+                    result.command().operatorCommandId(),
+                    result.outcome(),
+                    result.affectedCount());
         }
     }
 
@@ -91,7 +97,7 @@ final class PendingCommands {
             if (oldest.getValue().term() >= term) {
                 return;
             }
-            onCommandApplied(oldest.getKey(), CommandOutcome.NOT_LEADER);
+            onCommandApplied(oldest.getKey(), CommandOutcome.NOT_LEADER, 0);
         }
     }
 

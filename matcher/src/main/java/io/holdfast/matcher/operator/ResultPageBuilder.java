@@ -8,7 +8,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Collects the items of one ResultPage. */
 final class ResultPageBuilder {
-    private static final int MAX_ITEM_BYTES = 60 * 1024;
+    static final int MAX_ITEM_BYTES = 60 * 1024;
 
     private final ExpandableArrayBuffer items = new ExpandableArrayBuffer();
     private final Link link;

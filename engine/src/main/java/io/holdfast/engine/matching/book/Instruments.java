@@ -123,6 +123,12 @@ public final class Instruments {
         return CommandOutcome.OK;
     }
 
+    /** Like any change by an operator, it keeps the fingerprint of the file's row. */
+    public void setHalted(int index, boolean isHalted) {
+        records.putInt(index, HALTED, isHalted ? 1 : 0);
+        loadInstrument(index);
+    }
+
     public void closeDay() {
         for (int index = 1; canResetReferencePrices() && index <= getCount(); index++) {
             bands.carryOverReferencePrice(index);

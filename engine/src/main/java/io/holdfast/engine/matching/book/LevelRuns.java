@@ -110,6 +110,10 @@ public final class LevelRuns {
         records.putInt(run, NEXT_RUN, DETACHED);
     }
 
+    boolean isDetached(int run) {
+        return getNextRun(run) < 0;
+    }
+
     public void markQueued(int run) {
         records.putInt(run, NEXT_RUN, QUEUED);
         setNextQueuedRun(run, 0);

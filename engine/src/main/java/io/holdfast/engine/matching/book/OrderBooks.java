@@ -168,6 +168,15 @@ public final class OrderBooks {
         return getFirstOrderOfRun(nextRun != 0 ? nextRun : levels.findLevelAbove(book, levels.getKey(-next)), maxKey);
     }
 
+    /** Tells whether an open order is in its book, and not in a run that has left it. It takes a walk to the end of the run. */
+    public boolean isInBook(int order) {
+        int link = order;
+        while (link > 0) {
+            link = orders.getLink(link, NEXT_IN_LEVEL);
+        }
+        return link != 0 && !runs.isDetached(-link);
+    }
+
     /** Returns the run that {@code order} starts if a barrier covers all of it, or 0. */
     private int findCancelledRun(int order) {
         int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);

@@ -34,10 +34,11 @@ public final class CancelBarriers implements Barriers {
     private static final int BUY_BARRIER = 0;
     private static final int SELL_BARRIER = 8;
 
+    private static final int OPERATOR_BARRIER = 24;
+
     private static final int SESSION_AND_INSTRUMENT = 16;
 
     private static final int DISCONNECT_BARRIER = 16;
-    private static final int OPERATOR_BARRIER = 24;
 
     /** Stands for the offset of the end-of-day barrier, which {@link Counters} holds. */
     private static final int END_OF_DAY_BARRIER = 32;
@@ -51,6 +52,9 @@ public final class CancelBarriers implements Barriers {
     /** Each session's last operator barrier that a suspension has caused. */
     private final LongTable suspensionBarriers;
 
+    /** Each session's last operator barrier for one instrument. */
+    private final LongTable latestInstrumentBarriers;
+
     private final RecordPool instrumentRecords;
     private final HashIndex instrumentIndex;
     private final Orders orders;
@@ -61,6 +65,7 @@ public final class CancelBarriers implements Barriers {
     private long addedCount;
     private long lookupKey;
     private long earliestBarrier;
+    private int earliestScope;
     private long latestBarrier;
     private Reason earliestReason = Reason.NONE;
 
@@ -69,6 +74,7 @@ public final class CancelBarriers implements Barriers {
         this.sessionRecords = sessionRecords;
         this.sessionBarriers = new RecordTable(memory, "matching.barriers", SESSION_RECORD_SIZE);
         this.suspensionBarriers = new LongTable(memory, "budget.suspension-barriers", 1);
+        this.latestInstrumentBarriers = new LongTable(memory, "matching.symbolBarriers.latest", 1);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
         this.superseded = new SupersededBarriers(memory);
@@ -86,7 +92,7 @@ public final class CancelBarriers implements Barriers {
         RecordTable table = instrument == 0 ? sessionBarriers : instrumentRecords;
         int record = instrument == 0 ? sessionId : findOrCreateInstrumentRecord(sessionId, instrument);
         long latestOtherBarrier = Math.max(
-                counters.getEndOfDayBarrier(),
+                Math.max(counters.getEndOfDayBarrier(), latestInstrumentBarriers.getValue(sessionId, 0)),
                 Math.max(
                         sessionBarriers.getLong(sessionId, DISCONNECT_BARRIER),
                         sessionBarriers.getLong(sessionId, OPERATOR_BARRIER)));
@@ -121,6 +127,21 @@ public final class CancelBarriers implements Barriers {
         if (reason == Reason.FIRM_SUSPENDED) {
             suspensionBarriers.setValue(sessionId, 0, sessionBarriers.getLong(sessionId, OPERATOR_BARRIER));
         }
+    }
+
+    /** Cancels the session's orders in one instrument, for the reason OPERATOR. */
+    public void addInstrumentBarrier(int sessionId, int instrument) {
+        long barrier = counters.allocateOrderId();
+        int record = findOrCreateInstrumentRecord(sessionId, instrument);
+        keepIfDecisive(
+                sessionId,
+                toScope(instrument, OPERATOR_BARRIER),
+                instrumentRecords.getLong(record, OPERATOR_BARRIER),
+                getUnsweptBarrier(sessionId));
+        instrumentRecords.putLong(record, OPERATOR_BARRIER, barrier);
+        latestInstrumentBarriers.setValue(sessionId, 0, barrier);
+        markUnswept(sessionId, barrier, instrument, FixCodes.BOTH_SIDES);
+        bookEvents.onOrdersCancelled(sessionId, instrument, FixCodes.BOTH_SIDES, /* includesGoodTillCancel= */ true);
     }
 
     public void addEndOfDayBarrier(int sessionId, long previousBarrier) {
@@ -166,6 +187,7 @@ public final class CancelBarriers implements Barriers {
         }
         testBarriers(sessionId, order, orders.getOrderId(order), orders.isGoodTillCancel(order));
         boolean isSuspension = earliestReason == Reason.OPERATOR
+                && earliestScope == OPERATOR_BARRIER
                 && suspensionBarriers.getValue(sessionId, 0) == sessionBarriers.getLong(sessionId, OPERATOR_BARRIER);
         return isSuspension ? Reason.FIRM_SUSPENDED : earliestReason;
     }
@@ -201,6 +223,12 @@ public final class CancelBarriers implements Barriers {
                     orderId,
                     instrumentRecords.getLong(instrumentRecord, sideBarrier),
                     Reason.MASS_CANCEL);
+            testBarrier(
+                    sessionId,
+                    toScope(orders.getInstrumentIndex(order), OPERATOR_BARRIER),
+                    orderId,
+                    instrumentRecords.getLong(instrumentRecord, OPERATOR_BARRIER),
+                    Reason.OPERATOR);
         }
         if (!isGoodTillCancel) {
             testBarrier(
@@ -219,6 +247,7 @@ public final class CancelBarriers implements Barriers {
                 orderId < barrier ? superseded.findEarliestBarrier(sessionId, scope, orderId, barrier) : Long.MAX_VALUE;
         if (firstBarrier < earliestBarrier) {
             earliestBarrier = firstBarrier;
+            earliestScope = scope;
             earliestReason = reason;
         }
     }

@@ -4,12 +4,10 @@ import io.holdfast.engine.matching.book.Instruments;
 import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
-import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.BookListener;
 import io.holdfast.protocol.MarketStatus;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,10 +169,8 @@ public final class BookEvents {
 
     void publishDefinition(Instrument instrument) {
         if (listener != null) {
-            byte[] field = new byte[1 + Text.MAX_LENGTH];
-            instrument.symbol().encodeField(field, 0);
-            String symbol = new String(field, 1, instrument.symbol().getLength(), StandardCharsets.ISO_8859_1);
-            listener.onInstrumentDefined(instrument.index(), symbol, instrument.tickSize(), instrument.lotSize());
+            listener.onInstrumentDefined(
+                    instrument.index(), instrument.symbol().toString(), instrument.tickSize(), instrument.lotSize());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,17 @@ public final class Text {
     long word3;
     long word4;
     int length;
+
+    /** Truncates {@code value} to {@link #MAX_LENGTH}. */
+    public static Text fromString(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
+        byte[] field = new byte[1 + MAX_LENGTH];
+        field[0] = (byte) Math.min(bytes.length, MAX_LENGTH);
+        System.arraycopy(bytes, 0, field, 1, field[0]);
+        Text text = new Text();
+        text.decodeField(field, 0, MAX_LENGTH);
+        return text;
+    }
 
     public int getLength() {
         return length;
@@ -137,6 +149,13 @@ public final class Text {
     @Override
     public int hashCode() {
         return computeHash(0, 0);
+    }
+
+    @Override
+    public String toString() {
+        byte[] field = new byte[1 + MAX_LENGTH];
+        encodeField(field, 0);
+        return new String(field, 1, length, StandardCharsets.ISO_8859_1);
     }
 
     boolean hasWord(int index) {

@@ -1,0 +1,88 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.config.file.RestrictionsFile;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.MarketClient;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.RowChange;
+import io.holdfast.control.operator.RowEditor;
+import io.holdfast.platform.FileStatus;
+import io.holdfast.protocol.sbe.InstrumentPhase;
+import java.util.List;
+import java.util.Locale;
+import org.agrona.DirectBuffer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast instruments phase}. A halt is part of the definitions, so it is written to instruments.csv if that is here. */
+@Command(name = "phase", description = "Set the trading phase of some or all instruments, in one log entry.")
+final class PhaseCommand extends AdminCommand {
+    enum Phase {
+        CONTINUOUS,
+        HALTED
+    }
+
+    @Parameters(index = "0", paramLabel = "PHASE", description = "continuous or halted.")
+    private Phase phase = Phase.HALTED;
+
+    @Parameters(index = "1..*", paramLabel = "SYMBOL", description = "The instruments' symbols.")
+    private List<String> symbols = List.of();
+
+    @Option(names = "--all", description = "Select every instrument.")
+    private boolean selectsAll;
+
+    @Mixin
+    private final ReasonOption reason = new ReasonOption();
+
+    @Override
+    boolean needsConfigLock() {
+        return true;
+    }
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        if (selectsAll != symbols.isEmpty()) {
+            throw new IllegalArgumentException("expected either SYMBOL or --all");
+        }
+        DirectBuffer command =
+                MarketClient.encodeSetPhase(InstrumentPhase.valueOf(phase.name()), symbols, reason.getReason());
+        MarketClient.requireSupport(client.queryLeader());
+        RowEditor.commitEdit(file, client, "the change of the phase", leader -> {
+            List<InstrumentDefinition> instruments = client.listInstruments(leader);
+            MarketClient.requireSymbols(instruments, symbols);
+            List<InstrumentDefinition> selected = instruments.stream()
+                    .filter(instrument -> selectsAll || symbols.contains(instrument.symbol()))
+                    .map(instrument -> instrument.withHalted(phase == Phase.HALTED))
+                    .toList();
+            return new RowEditor.Edit(command, () -> {
+                printResult(selected.size());
+                saveHalts(file, selected);
+            });
+        });
+    }
+
+    private void printResult(int instrumentCount) {
+        String name = phase.name().toLowerCase(Locale.ROOT);
+        output.printResult(
+                "The phase of " + instrumentCount + (instrumentCount == 1 ? " instrument" : " instruments") + " is "
+                        + name + ".",
+                new Row().addValue("phase", name).addValue("instruments", instrumentCount));
+    }
+
+    private void saveHalts(ClusterFile file, List<InstrumentDefinition> instruments) {
+        if (FileStatus.isPresent(file.instrumentsPath())) {
+            InstrumentsFile.putColumn(file.instrumentsPath(), instruments, "halted");
+        }
+        RestrictionsFile.ofSibling(file.path())
+                .setRestricted(
+                        instruments.stream()
+                                .map(instrument -> RowChange.Kind.INSTRUMENT.formatSubject(instrument.symbol()))
+                                .toList(),
+                        phase == Phase.HALTED);
+    }
+}

@@ -1,0 +1,84 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.report.ReportSink;
+import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.sbe.InstrumentPhase;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's view of the books and orders, and the interventions in them. */
+public final class Supervision {
+    private final MatchingState state;
+    private final OrderCloser closer;
+    private final SweepScheduler sweeps;
+    private final StatusPublisher statusPublisher;
+    private final ReportWriter reports;
+
+    Supervision(
+            MatchingState state,
+            OrderCloser closer,
+            SweepScheduler sweeps,
+            StatusPublisher statusPublisher,
+            ReportWriter reports) {
+        this.state = state;
+        this.closer = closer;
+        this.sweeps = sweeps;
+        this.statusPublisher = statusPublisher;
+        this.reports = reports;
+    }
+
+    public @Nullable Instrument findInstrument(String symbol) {
+        return state.instruments.findInstrument(Text.fromString(symbol));
+    }
+
+    public List<Instrument> listInstruments() {
+        return IntStream.rangeClosed(1, state.instruments.getCount())
+                .filter(index -> !state.instruments.isSuperseded(index))
+                .mapToObj(state.instruments::getInstrument)
+                .toList();
+    }
+
+    /** Returns the previous phase. */
+    public InstrumentPhase setPhase(int instrumentIndex, InstrumentPhase phase) {
+        Instrument previous = state.instruments.getInstrument(instrumentIndex);
+        state.instruments.setHalted(instrumentIndex, phase == InstrumentPhase.HALTED);
+        Instrument current = state.instruments.getInstrument(instrumentIndex);
+        statusPublisher.onInstrumentDefined(previous, current);
+        state.bookEvents.onInstrumentDefined(previous, current);
+        return previous.halted() ? InstrumentPhase.HALTED : InstrumentPhase.CONTINUOUS;
+    }
+
+    public OperatorCancel startCancel(OrderFilter filter, long timestampNs) {
+        reports.setTimestamp(timestampNs);
+        return new OperatorCancel(state, closer, sweeps, filter);
+    }
+
+    public BookLister createBookLister(Instrument instrument, int maxVisitCount, BookLister.LevelSink sink) {
+        return new BookLister(state, instrument, maxVisitCount, sink);
+    }
+
+    /**
+     * Describes the selected orders among the next {@code maxVisitCount} records to {@code target}, and changes no state. An open
+     * order keeps its record, so a listing has each order once that is open from its start to its end.
+     *
+     * @param cursor 0 to start, then the previous result
+     * @return 0 at the end
+     */
+    public long listOrders(OrderFilter filter, long cursor, int maxVisitCount, int maxOrderCount, ReportSink target) {
+        int highestOrder = state.orders.getHighestOrder();
+        long order = Math.max(1, cursor);
+        for (int visitCount = 0, orderCount = 0; order <= highestOrder; order++, visitCount++) {
+            if (visitCount == maxVisitCount || orderCount == maxOrderCount) {
+                return order;
+            }
+            if (filter.selectsOrder(state, (int) order)) {
+                reports.describeOrder((int) order, 0, target);
+                orderCount++;
+            }
+        }
+        return 0;
+    }
+}
