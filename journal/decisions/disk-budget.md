@@ -42,7 +42,11 @@ A firm's refusals are projected at the same ratio. Otherwise a flood that compre
 
 ## The archive's rate
 
-1.5 MiB/s would take 50 minutes for this day. A file is now paced to take 150 s, within 1.5 and 32 MiB/s, so a small day disturbs no more than before. Four blocks are computed ahead of the one that is written.
+1.5 MiB/s would take 50 minutes for this day. A file is now paced to take 150 s, within 1.5 and 32 MiB/s, so a small day disturbs no more than before. 16 blocks are computed ahead of the one that is written.
 
 Without the pacing, one matcher on a busy machine wrote 11 MB/s, which would be 400 s for this day. Both workers mostly waited for small direct reads: three or four for each slice of a compressed
 segment, and two for each block's read-back.
+
+Blocks are now written and read back in 32 batches a second. With that, one matcher wrote 20 MB/s in a sample of 3 s on a machine with three runnable threads
+for each core. The encoder's thread then limits it, mostly with decompression and compression. The whole `archive_s` of a day of 8 million did not change
+(37 and 41 s, one run each under different load), so most of that lies before the file starts.

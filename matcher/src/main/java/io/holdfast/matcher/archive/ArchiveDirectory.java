@@ -115,40 +115,32 @@ final class ArchiveDirectory {
     }
 
     /**
-     * Writes a block of the unfinished {@code file} and reads it back, or zeros for a lost one, which is null. With
+     * Writes the padded {@code blocks} at {@code offset} of the unfinished {@code file}, and reads them back. With
      * {@code endsFile}, the result replaces any earlier file of the day. An unfinished file that is about to fill the disk is deleted.
      */
-    void writeBlock(
-            ArchiveFile file,
-            BlockAddress address,
-            @Nullable ArchiveBlock block,
-            boolean endsFile,
-            Completion completion) {
-        long size = (block == null ? address.skipLostBlock() : address.skipBlock(block)).expectedOffset();
+    void writeBlocks(ArchiveFile file, long offset, byte[] blocks, boolean endsFile, Completion completion) {
+        long size = offset + blocks.length;
         Runnable write = () -> {
-            if (address.index() == 0) {
+            if (offset == 0) {
                 createOwnerMarker();
             }
             String temporaryPath = file.getPath() + TEMPORARY_SUFFIX;
-            if (disk.getUsableBytes() < size - address.expectedOffset() + size / RESERVE_DIVISOR) {
+            if (disk.getUsableBytes() < blocks.length + size / RESERVE_DIVISOR) {
                 disk.deleteFile(temporaryPath);
                 throw createFailure("the disk has no space for " + file.getPath() + " of at least " + size + " bytes");
             }
             try (DiskFile temporary = disk.openDirectFile(temporaryPath)) {
-                if (temporary.getSize() < address.expectedOffset()) {
+                if (temporary.getSize() < offset) {
                     throw createFailure(temporaryPath + " has lost its earlier blocks");
                 }
-                output.writeBytes(
-                        temporary,
-                        address.expectedOffset(),
-                        block == null ? new byte[DiskFile.BLOCK_SIZE] : block.getBytes());
+                output.writeBytes(temporary, offset, blocks);
                 if (endsFile) {
                     temporary.truncate(size);
                     temporary.sync();
                 }
             }
-            if (block != null && !hasBlock(temporaryPath, address, block)) {
-                throw createFailure("block " + address.index() + " of " + temporaryPath + " failed its read-back");
+            if (!hasBytes(temporaryPath, offset, blocks)) {
+                throw createFailure("offset " + offset + " of " + temporaryPath + " failed its read-back");
             }
             if (endsFile) {
                 disk.renameFile(temporaryPath, file.getPath());
@@ -193,10 +185,10 @@ final class ArchiveDirectory {
         }
     }
 
-    private boolean hasBlock(String path, BlockAddress address, ArchiveBlock block) {
+    private boolean hasBytes(String path, long offset, byte[] expected) {
         try (DiskFile file = disk.openExistingDirectFile(path)) {
-            DirectBuffer bytes = output.readBytes(file::read, address.expectedOffset(), block.getBytes().length);
-            return bytes.compareTo(new UnsafeBuffer(block.getBytes())) == 0;
+            DirectBuffer bytes = output.readBytes(file::read, offset, expected.length);
+            return bytes.compareTo(new UnsafeBuffer(expected)) == 0;
         }
     }
 

@@ -8,6 +8,8 @@ import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.IoPacer;
 import io.holdfast.platform.ScrubCounters;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -20,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the files that are absent or damaged, one paced block at a time, from whichever source has that block. A block that
+ * Writes the files that are absent or damaged, at a paced rate, from whichever source has that block. A block that
  * every matcher has lost leaves a gap, and the file's job goes on until a copy of it appears.
  */
 final class ArchiveWriter {
@@ -34,6 +36,9 @@ final class ArchiveWriter {
     /** A file that would take longer at the lowest rate is written faster. */
     private static final long TARGET_DURATION_S = 150;
 
+    /** A write and a read-back for each block would limit the rate. */
+    private static final int BATCHES_PER_SECOND = 32;
+
     private static final long MISSING_BLOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FAILED_WRITE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
     /** A pass skips lost blocks after this many attempts. The limit doubles with each pass, which rewrites the whole file. */
@@ -45,6 +50,7 @@ final class ArchiveWriter {
     private final ToLongFunction<DayId> peerFileSizes;
     private final ScrubCounters counters;
     private final IoPacer pacer;
+    private final Runnable wakeUp;
 
     /** The newest day is first, because the reclaiming of the store may wait for it. */
     private final NavigableMap<DayId, Job> jobs = new TreeMap<>(Comparator.reverseOrder());
@@ -60,6 +66,7 @@ final class ArchiveWriter {
             ScrubCounters counters) {
         this.peerFileSizes = peerFileSizes;
         this.clock = environment.getClock();
+        this.wakeUp = environment::wakeUp;
         this.directory = directory;
         this.source = source;
         this.counters = counters;
@@ -126,6 +133,7 @@ final class ArchiveWriter {
         long addedBytes;
         long startReadErrorCount;
         boolean hasGap;
+        final ByteArrayOutputStream batch = new ByteArrayOutputStream();
 
         Job(ArchiveFile file) {
             this.file = file;
@@ -166,6 +174,7 @@ final class ArchiveWriter {
             addedBytes = 0;
             startReadErrorCount = directory.getReadErrorCount();
             hasGap = false;
+            batch.reset();
             if (!isRepair && directory.getFiles().containsKey(file.day())) {
                 isRepair = true;
                 counters.onDamaged();
@@ -203,11 +212,21 @@ final class ArchiveWriter {
             pacer.onTransferred(
                     (next.expectedOffset() - address.expectedOffset()) * MAX_BYTES_PER_SECOND / bytesPerSecond,
                     clock.getNanoTime());
+            int paddedLength = (int) (next.expectedOffset() - address.expectedOffset());
+            batch.writeBytes(block == null ? new byte[paddedLength] : Arrays.copyOf(block.getBytes(), paddedLength));
+            if (!endsPass && batch.size() < bytesPerSecond / BATCHES_PER_SECOND) {
+                address = next;
+                endStep(0);
+                wakeUp.run();
+                return;
+            }
+            byte[] blocks = batch.toByteArray();
+            batch.reset();
             // A gap must not replace a block that may become readable again.
             boolean isImprovement =
                     addedBytes > 0 && (!isRepair || directory.getReadErrorCount() == startReadErrorCount);
             boolean endsFile = endsPass && (!hasGap || isImprovement);
-            directory.writeBlock(file, address, block, endsFile, isWritten -> {
+            directory.writeBlocks(file, next.expectedOffset() - blocks.length, blocks, endsFile, isWritten -> {
                 address = next;
                 if (!isWritten) {
                     // A pass that has run out of space is not repeated with the same space.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Has the blocks after a requested one computed while that is written. It serves one request at a time. */
 final class ReadAheadSource implements BlockSource {
-    private static final int READ_AHEAD_COUNT = 4;
+    private static final int READ_AHEAD_COUNT = 16;
 
     private record BlockId(DayId day, int index) {}
 
