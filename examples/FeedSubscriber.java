@@ -9,6 +9,7 @@ static final String SNAPSHOT_SESSION = "SNAPSHOT";
 static final int HEADER_LENGTH = 8;
 static final int INSTRUMENT_DEFINED = 3;
 static final int ORDER_EXECUTED = 7;
+static final int TRADE_CANCELLED = 10;
 static final int SNAPSHOT_STARTED = 12;
 
 record Position(String session, long sequenceNumber) {}
@@ -99,6 +100,9 @@ void handleMessage(byte[] bytes) {
                     block.getLong(30),
                     BigDecimal.valueOf(block.getLong(54), 8).stripTrailingZeros().toPlainString(),
                     block.getLong(46));
+        case TRADE_CANCELLED ->
+            System.out.println(Instant.EPOCH.plusNanos(block.getLong(0)) + " " + symbolsById.get(block.getInt(9))
+                    + ": cancelled trade " + block.getLong(13));
         default -> {}
     }
 }

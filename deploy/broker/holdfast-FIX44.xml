@@ -168,6 +168,7 @@
       <field name="LastPx" required="N"/>
       <field name="LastQty" required="N"/>
       <field name="SecondaryExecID" required="N"/>
+      <field name="ExecRefID" required="N"/>
       <field name="OrdRejReason" required="N"/>
       <field name="Text" required="N"/>
       <field name="MassStatusReqID" required="N"/>
@@ -300,6 +301,7 @@
     <field number="15" name="Currency" type="CURRENCY"/>
     <field number="16" name="EndSeqNo" type="SEQNUM"/>
     <field number="17" name="ExecID" type="STRING"/>
+    <field number="19" name="ExecRefID" type="STRING"/>
     <field number="21" name="HandlInst" type="CHAR"/>
     <field number="22" name="SecurityIDSource" type="STRING"/>
     <field number="31" name="LastPx" type="PRICE"/>

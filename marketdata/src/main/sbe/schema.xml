@@ -123,7 +123,7 @@
     <field name="quantity" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- Reserved: an operator has cancelled a trade. No book changes. -->
+  <!-- An operator has cancelled a trade. No book changes. -->
   <sbe:message name="TradeCancelled" id="10">
     <field name="timestampNs" id="1" type="int64"/>
     <field name="flags" id="2" type="Flags"/>

@@ -119,6 +119,7 @@
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
       <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
+      <validValue name="TRADE_CANCELLED" sinceVersion="5">56</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
@@ -594,6 +595,8 @@
     <data name="symbol" id="25" type="Text"/>
     <data name="account" id="26" type="Text"/>
     <data name="attributes" id="30" type="Attributes" sinceVersion="2"/>
+    <data name="tradeFields" id="453" type="Text" sinceVersion="5"
+          description="As TradeFields.java lays it out. Other reports than those of a trade keep the header's version 2, and lack it"/>
   </sbe:message>
 
   <!-- An ExecutionReport with 150=A, 6 or E. Its ExecID is made of sessionId, sessionEpoch and seqNum. -->
@@ -1557,6 +1560,34 @@
     <field name="quantity" id="3" type="int64" description="May be 0"/>
     <field name="isContinuation" id="4" type="Flag"
            description="Whether the quantity adds to that of the previous page's last level. Otherwise it replaces any earlier one"/>
+  </sbe:message>
+
+  <!-- An operator's command. No table of trades exists, so it repeats the trade's two fills. CONFLICT: already cancelled, or the day has closed. -->
+  <sbe:message name="CancelTrade" id="453" sinceVersion="5">
+    <field name="dayNumber" id="1" type="int32" description="How many days had closed before the trade"/>
+    <field name="tradeId" id="2" type="int64"/>
+    <field name="price" id="3" type="int64"/>
+    <field name="quantity" id="4" type="int32"/>
+    <field name="buySessionId" id="5" type="int32"/>
+    <field name="buyOrderId" id="6" type="int64"/>
+    <field name="buyExecId" id="7" type="int64"/>
+    <field name="sellSessionId" id="8" type="int32"/>
+    <field name="sellOrderId" id="9" type="int64"/>
+    <field name="sellExecId" id="10" type="int64"/>
+    <data name="reason" id="11" type="Text"/>
+  </sbe:message>
+
+  <!-- Asks a matcher for a ResultPage of an OpenDay, and then of that day's next fills, trade cancels and RecordLosts, if any. -->
+  <sbe:message name="ListTrades" id="454" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64" description="A position in the report store, or 0 to start"/>
+    <field name="firstTradeId" id="3" type="int64" description="The listing starts at most 4 MiB of the store before this trade"/>
+    <field name="endPosition" id="4" type="int64" description="That of the first page's OpenDay, or 0 to start"/>
+  </sbe:message>
+
+  <sbe:message name="OpenDay" id="455" sinceVersion="5">
+    <field name="dayNumber" id="1" type="int32" description="How many days have closed"/>
+    <field name="endPosition" id="2" type="int64" description="Of the report store"/>
   </sbe:message>
 
   <!-- Overload: template IDs 480 to 499. -->

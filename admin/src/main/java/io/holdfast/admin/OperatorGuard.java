@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.ListOrdersDecoder;
 import io.holdfast.protocol.sbe.ListRefusedLogonsDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
+import io.holdfast.protocol.sbe.ListTradesDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
@@ -51,6 +52,7 @@ public final class OperatorGuard implements LinkHandler {
             ListFailoverDelaysDecoder.TEMPLATE_ID,
             ListCommitDelaysDecoder.TEMPLATE_ID,
             ReadArchiveBlockDecoder.TEMPLATE_ID,
+            ListTradesDecoder.TEMPLATE_ID,
             ReadArchivedSessionsDecoder.TEMPLATE_ID,
             // These two need an earlier StartBackup on their link.
             ReadBackupDecoder.TEMPLATE_ID,

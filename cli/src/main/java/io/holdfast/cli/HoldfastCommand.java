@@ -17,6 +17,7 @@ import io.holdfast.cli.admin.ReplaceMatcherCommand;
 import io.holdfast.cli.admin.RetireSiteCommand;
 import io.holdfast.cli.admin.SessionsCommand;
 import io.holdfast.cli.admin.StatusCommand;
+import io.holdfast.cli.admin.TradesCommand;
 import io.holdfast.cli.admin.VenueCommands;
 import io.holdfast.cli.backup.BackupCommands;
 import io.holdfast.cli.backup.StandbyCommands;
@@ -76,6 +77,7 @@ public final class HoldfastCommand {
             BookCommand.class,
             OrdersCommand.class,
             FirmsCommand.class,
+            TradesCommand.class,
             ApplyConfigCommand.class,
             AuditCommand.class,
             ExportCommand.class,

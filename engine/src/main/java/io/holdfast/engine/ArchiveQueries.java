@@ -7,6 +7,8 @@ import io.holdfast.engine.archive.BlockEncoder;
 import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.SealedDay;
+import io.holdfast.engine.archive.TradeLister;
+import io.holdfast.protocol.sbe.ListTradesDecoder;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,8 +18,10 @@ import java.util.stream.IntStream;
 public final class ArchiveQueries {
     private final Supplier<EngineState> stateSource;
     private final BlockEncoder encoder;
+    private final TradeLister tradeLister;
 
-    ArchiveQueries(Supplier<EngineState> stateSource, BlockEncoder encoder) {
+    ArchiveQueries(Supplier<EngineState> stateSource, BlockEncoder encoder, TradeLister tradeLister) {
+        this.tradeLister = tradeLister;
         this.stateSource = stateSource;
         this.encoder = encoder;
     }
@@ -89,5 +93,11 @@ public final class ArchiveQueries {
         } else {
             onEncoded.accept(Optional.empty());
         }
+    }
+
+    /** See {@link TradeLister#readPage}. */
+    public void listTrades(ListTradesDecoder request, Consumer<Optional<TradeLister.Page>> onRead) {
+        EngineState state = stateSource.get();
+        tradeLister.readPage(state.store, state.closedDays, state.tradeIndex, request, onRead);
     }
 }

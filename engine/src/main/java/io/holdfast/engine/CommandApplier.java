@@ -7,6 +7,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.CancelOrdersDecoder;
+import io.holdfast.protocol.sbe.CancelTradeDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -199,6 +200,8 @@ final class CommandApplier {
                 purgeFirmReports(new PurgeFirmReportsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetFirmBlockedDecoder.TEMPLATE_ID ->
                 setFirmBlocked(new SetFirmBlockedDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case CancelTradeDecoder.TEMPLATE_ID ->
+                cancelTrade(new CancelTradeDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case SetGatewayMembershipDecoder.TEMPLATE_ID ->
                 setGatewayMembership(new SetGatewayMembershipDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetSequenceNumbersDecoder.TEMPLATE_ID ->
@@ -324,6 +327,12 @@ final class CommandApplier {
             listener.onDayStartChanged();
         }
         return CommandOutcome.OK;
+    }
+
+    private @Nullable CommandOutcome cancelTrade(CancelTradeDecoder command, long timestampNs) {
+        return command.dayNumber() == state.closedDays.getClosedCount()
+                ? state.matching.getTradeCanceller().cancelTrade(command, timestampNs)
+                : CommandOutcome.CONFLICT;
     }
 
     private void confirmSuspension(int sessionId) {

@@ -1,6 +1,7 @@
 package io.holdfast.engine;
 
 import io.holdfast.engine.archive.BlockEncoder;
+import io.holdfast.engine.archive.TradeLister;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.store.PositionRange;
 import io.holdfast.engine.store.RecordSource;
@@ -44,7 +45,8 @@ public final class Engine implements Agent {
         this.reports = new ReportQueries(lifecycle::getState, reader, environment.getClock());
         this.archive = new ArchiveQueries(
                 lifecycle::getState,
-                new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()));
+                new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()),
+                new TradeLister(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()));
     }
 
     public SessionQueries getSessions() {

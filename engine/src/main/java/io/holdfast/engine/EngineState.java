@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.archive.ArchivedSessions;
 import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.TradeIndex;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.session.DayReclaimer;
@@ -53,6 +54,7 @@ final class EngineState {
     final OrderRateStates orderRates;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
+    final TradeIndex tradeIndex;
     final DelayRecords failoverDelays;
     final DelayRecords commitDelays;
     final CommandResults commandResults;
@@ -83,9 +85,10 @@ final class EngineState {
         RunRecorder runRecorder = new RunRecorder(memory, streams, store);
         this.runs = new SequenceRuns(memory, streams, store.getSegments(), runRecorder);
 
+        this.tradeIndex = new TradeIndex(memory, config.store(), this::getLastTradeId);
         this.matching = new MatchingEngine(
                 memory,
-                new ReportRouter(store, streams, runRecorder, directory, venue, listener),
+                new ReportRouter(store, streams, runRecorder, directory, venue, tradeIndex, listener),
                 config.pipeline(),
                 config.history(),
                 storedHistory);
@@ -167,7 +170,12 @@ final class EngineState {
         closedDays.importRetainedDays(reclaimer.getRetention());
     }
 
+    private long getLastTradeId() {
+        return matching.getLastTradeId();
+    }
+
     private void closeDay(long closeTimeNs, long timestampNs) {
+        tradeIndex.closeDay();
         closedDays.closeDay(closeTimeNs, timestampNs);
         purger.stopPurge();
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());

@@ -9,6 +9,7 @@ import io.holdfast.protocol.sbe.ActivateVersionDecoder;
 import io.holdfast.protocol.sbe.AdvanceArchiveDecoder;
 import io.holdfast.protocol.sbe.CancelFirmOrdersDecoder;
 import io.holdfast.protocol.sbe.CancelOrdersDecoder;
+import io.holdfast.protocol.sbe.CancelTradeDecoder;
 import io.holdfast.protocol.sbe.ClientLostDecoder;
 import io.holdfast.protocol.sbe.ClockStepDecoder;
 import io.holdfast.protocol.sbe.CloseDayDecoder;
@@ -117,6 +118,7 @@ public final class MessageValidator {
                 StageDefinitionsDecoder.class,
                 CommitDefinitionsDecoder.class,
                 DefineFirmDecoder.class,
+                CancelTradeDecoder.class,
                 DefineCalendarDecoder.class,
                 SetFirmBlockedDecoder.class,
                 PurgeFirmReportsDecoder.class);

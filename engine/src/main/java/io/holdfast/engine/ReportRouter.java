@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.archive.TradeIndex;
 import io.holdfast.engine.matching.report.ReportSink;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.session.ReportStreams;
@@ -8,6 +9,7 @@ import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -23,6 +25,7 @@ final class ReportRouter implements ReportSink {
     private final RunRecorder runRecorder;
     private final SessionDirectory directory;
     private final VenueState venue;
+    private final TradeIndex tradeIndex;
     private final EngineListener listener;
     private final ReportDecoder report = new ReportDecoder();
 
@@ -32,7 +35,9 @@ final class ReportRouter implements ReportSink {
             RunRecorder runRecorder,
             SessionDirectory directory,
             VenueState venue,
+            TradeIndex tradeIndex,
             EngineListener listener) {
+        this.tradeIndex = tradeIndex;
         this.store = store;
         this.streams = streams;
         this.runRecorder = runRecorder;
@@ -54,6 +59,9 @@ final class ReportRouter implements ReportSink {
         boolean hasVenueDropCopy = directory.hasVenueDropCopy();
         boolean isCopied = (mayHaveDropCopy || hasVenueDropCopy) && !isDropCopy && isOrderEvent(buffer, offset);
         byte execType = buffer.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.execTypeEncodingOffset());
+        if (TradeFields.isTradeReport(execType)) {
+            tradeIndex.onTradeReport(Locator.getPosition(locator));
+        }
         long reportIndex = (execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_ORDER_STATUS) && !isCopied
                 ? streams.appendPurgeableReport(sessionId, locator)
                 : streams.appendReport(sessionId, locator);

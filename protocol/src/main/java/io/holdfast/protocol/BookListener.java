@@ -36,6 +36,9 @@ public interface BookListener {
 
     void onOrderExecuted(long orderId, long tradeId, long price, int quantity);
 
+    /** Changes no book. */
+    void onTradeCancelled(int instrumentId, long tradeId, long price, int quantity);
+
     /** Also called for orders that are not visible: those that never rested, and those that an earlier call has removed. */
     void onOrderRemoved(long orderId);
 

@@ -3,6 +3,7 @@ package io.holdfast.records;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.engine.archive.SealedDay;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -65,6 +66,7 @@ final class ExpiryMatcher {
         return Messages.getTemplateId(message, 0) == ReportDecoder.TEMPLATE_ID
                 && report.wrapAndApplyHeader(message, 0, header).kind() == ReportKind.EXECUTION
                 && report.execType() != EXEC_TYPE_REJECTED
+                && report.execType() != TradeFields.EXEC_TYPE_TRADE_CANCEL
                 && Messages.isOrderEvent(report);
     }
 

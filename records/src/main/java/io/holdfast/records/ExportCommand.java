@@ -3,6 +3,7 @@ package io.holdfast.records;
 import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.time.LocalDate;
@@ -16,7 +17,6 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast export}. It streams, so a day of any size takes constant memory. */
 @Command(name = "export", description = "Write the trades or the order events of a closed date to standard output.")
 public final class ExportCommand implements Runnable {
-    private static final byte EXEC_TYPE_TRADE = 'F';
 
     private enum Content {
         TRADES,
@@ -86,6 +86,6 @@ public final class ExportCommand implements Runnable {
     }
 
     private boolean isSelected(ReportDecoder report) {
-        return content == Content.TRADES ? report.execType() == EXEC_TYPE_TRADE : Messages.isOrderEvent(report);
+        return content == Content.TRADES ? TradeFields.isTradeReport(report.execType()) : Messages.isOrderEvent(report);
     }
 }

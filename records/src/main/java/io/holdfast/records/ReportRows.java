@@ -6,6 +6,7 @@ import io.holdfast.control.Output;
 import io.holdfast.control.Output.Row;
 import io.holdfast.fix.venue.RegulatoryFieldWriter;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -71,7 +72,8 @@ final class ReportRows {
                 .addValue("last_quantity", decoder.lastQuantity())
                 .addValue("last_price", new Price(decoder.lastQuantity() == 0 ? 0 : decoder.lastPrice()))
                 .addValue("average_price", new Price(decoder.averagePrice()))
-                .addValue("regulatory_fields", formatRegulatoryFields(decoder));
+                .addValue("regulatory_fields", formatRegulatoryFields(decoder))
+                .addValue("exec_ref_id", TradeFields.getExecRefId(decoder));
     }
 
     /** Joins the fields with {@code |}, and escapes that character and the backslash within a value. */

@@ -79,6 +79,11 @@ final class BookView implements FeedClient.Listener, LevelBooks.Listener {
         }
     }
 
+    @Override
+    public void onTradeCancelled(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {
+        trades.removeIf(trade -> Long.valueOf(tradeId).equals(trade.getValues().get("trade_id")));
+    }
+
     /** Returns why the view is not live, or null. */
     @Nullable
     String findFailure() {

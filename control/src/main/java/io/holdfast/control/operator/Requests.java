@@ -5,6 +5,7 @@ import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.Generations;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
+import io.holdfast.protocol.sbe.CancelTradeEncoder;
 import io.holdfast.protocol.sbe.CheckDefinitionsEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.CommitDefinitionsEncoder;
@@ -22,6 +23,7 @@ import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
 import io.holdfast.protocol.sbe.ListNumberedMessagesEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
 import io.holdfast.protocol.sbe.ListSessionsEncoder;
+import io.holdfast.protocol.sbe.ListTradesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.MoveSessionEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
@@ -98,6 +100,23 @@ public final class Requests {
         return encodeMessage((buffer, header) -> new RemoveArchivedDaysEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .dayCount(dayCount)
+                .limit());
+    }
+
+    public static DirectBuffer encodeCancelTrade(Trade trade, String reason) {
+        return encodeMessage((buffer, header) -> new CancelTradeEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .dayNumber(trade.dayNumber())
+                .tradeId(trade.tradeId())
+                .price(trade.price())
+                .quantity(trade.quantity())
+                .buySessionId(trade.buy().sessionId())
+                .buyOrderId(trade.buy().orderId())
+                .buyExecId(trade.buy().execId())
+                .sellSessionId(trade.sell().sessionId())
+                .sellOrderId(trade.sell().orderId())
+                .sellExecId(trade.sell().execId())
+                .reason(reason)
                 .limit());
     }
 
@@ -327,6 +346,16 @@ public final class Requests {
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .position(position)
+                .limit());
+    }
+
+    static NodeRequest createListTrades(long cursor, long firstTradeId, long endPosition) {
+        return commandId -> encodeMessage((buffer, header) -> new ListTradesEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .cursor(cursor)
+                .firstTradeId(firstTradeId)
+                .endPosition(endPosition)
                 .limit());
     }
 

@@ -53,6 +53,7 @@ public final class MatchingEngine {
     private final VenueControls controls;
     private final Supervision supervision;
     private final FeedSessions feedSessions;
+    private final TradeCanceller tradeCanceller;
     private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
 
@@ -128,6 +129,7 @@ public final class MatchingEngine {
                 state.books,
                 state.barriers,
                 sweeps::hasWork);
+        tradeCanceller = new TradeCanceller(memory, state, closer, reports);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
@@ -183,6 +185,10 @@ public final class MatchingEngine {
 
     public Supervision getSupervision() {
         return supervision;
+    }
+
+    public TradeCanceller getTradeCanceller() {
+        return tradeCanceller;
     }
 
     public FeedSessions getFeedSessions() {
@@ -436,6 +442,7 @@ public final class MatchingEngine {
         state.counters.startNextDay();
         state.history.closeDay(state.policies.getSessionCount());
         state.instruments.closeDay();
+        tradeCanceller.closeDay();
         state.bookEvents.onDayClosed();
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
@@ -538,6 +545,10 @@ public final class MatchingEngine {
 
     public long getLastExecId() {
         return state.counters.getLastExecId();
+    }
+
+    public long getLastTradeId() {
+        return state.counters.getLastTradeId();
     }
 
     public long getLastOrderId() {

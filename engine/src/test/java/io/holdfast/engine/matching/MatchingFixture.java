@@ -14,6 +14,7 @@ import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.CancelTradeDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineFirmEncoder;
@@ -72,6 +73,7 @@ public final class MatchingFixture {
     private final List<TestReport> reports = new ArrayList<>();
     private final Map<Long, Long> orderNumbersById = new HashMap<>();
     private final Map<Long, Long> orderIdsByNumber = new HashMap<>(Map.of(0L, 0L));
+    private final TradeReports tradeReports = new TradeReports();
     private final CRC32 checksum = new CRC32();
     private StateMemory memory = StateMemory.onHeap(CHUNK_SIZE);
     private long lastExecId;
@@ -227,6 +229,17 @@ public final class MatchingFixture {
                 ++timestampNs));
     }
 
+    CommandOutcome cancelTrade(long tradeId) {
+        CancelTradeDecoder command = new CancelTradeDecoder()
+                .wrapAndApplyHeader(
+                        new UnsafeBuffer(tradeReports.encodeCancel(0, tradeId)), 0, new MessageHeaderDecoder());
+        CommandOutcome outcome;
+        while ((outcome = engine.getTradeCanceller().cancelTrade(command, timestampNs)) == null) {
+            advanceHistory();
+        }
+        return outcome;
+    }
+
     private void encodeRequest(TestRequest request) {
         request.encodeRequest(
                 new OrderRequestEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()),
@@ -345,6 +358,7 @@ public final class MatchingFixture {
         assertThat(report.execId()).isGreaterThan(lastExecId);
         assertThat(report.transactTimeNs()).isEqualTo(timestampNs);
         lastExecId = report.execId();
+        tradeReports.addReport(report);
         if (report.execType() == '0') {
             assertThat(report.orderId()).isGreaterThan(lastOrderId);
             lastOrderId = report.orderId();

@@ -22,6 +22,7 @@ import org.agrona.MutableDirectBuffer;
 class MatchingPropertiesTest {
     private static final int STEP_COUNT = 1500;
     private static final int VERSION_4_FROM_START = -1;
+    private static final int VERSION_5_FROM_START = -2;
 
     /** Version 2 is activated at the start, in the middle or never. */
     private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
@@ -37,6 +38,12 @@ class MatchingPropertiesTest {
     void version4AgreesWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
         compareWithModel(seed, quantum, VERSION_4_FROM_START, RequestGenerator::generateRequest);
         compareWithModel(seed, quantum, VERSION_4_FROM_START, RequestGenerator::generateDeepBookRequest);
+    }
+
+    @Property(seed = "6", tries = 150, shrinking = ShrinkingMode.OFF)
+    void version5AgreesWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_5_FROM_START, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_5_FROM_START, RequestGenerator::generateDeepBookRequest);
     }
 
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
@@ -56,8 +63,13 @@ class MatchingPropertiesTest {
                 comparison.activateVersion2();
             } else if (step == 0 && activationStep == VERSION_4_FROM_START) {
                 comparison.activateVersion4();
-            } else if (step % 500 == 0 && activationStep == VERSION_4_FROM_START) {
+            } else if (step == 0 && activationStep == VERSION_5_FROM_START) {
+                comparison.activateVersion5();
+            } else if (step % 500 == 0 && activationStep < 0) {
                 comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
+            }
+            if (activationStep == VERSION_5_FROM_START && random.nextInt(30) == 0) {
+                comparison.cancelRandomTrade();
             }
             int sessionId = random.nextInt(SESSION_COUNT);
             switch (random.nextInt(300)) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.engine.matching.TestReport.OrderState;
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
@@ -55,6 +57,24 @@ final class ModelComparison {
         model.isVersion4 = true;
     }
 
+    void activateVersion5() {
+        activateVersion4();
+        fixture.activateVersion(ClusterVersion.V5);
+        model.isVersion5 = true;
+    }
+
+    /** Cancels one of the day's trades, if there is any, and then tries that again. */
+    void cancelRandomTrade() {
+        if (!model.trades.isEmpty()) {
+            ReferenceModel.Trade trade = model.trades.get(random.nextInt(model.trades.size()));
+            assertThat(fixture.cancelTrade(trade.fill().tradeId())).isEqualTo(CommandOutcome.OK);
+            assertThat(fixture.cancelTrade(trade.fill().tradeId())).isEqualTo(CommandOutcome.CONFLICT);
+            model.cancelTrade(trade);
+            addActualReports(fixture.takeReports());
+            compareReports();
+        }
+    }
+
     void resumeAfterForcedRecovery(long lastUsedId) {
         fixture.engine.getControls().suspendTrading(1, lastUsedId);
         fixture.engine.getControls().resumeTrading();
@@ -88,6 +108,12 @@ final class ModelComparison {
     void applyRequest(TestRequest request) {
         if (model.isVersion4 && request.type != RequestType.MASS_STATUS && request.clOrdId.isEmpty()) {
             // No gateway submits this, and a scan cannot tell an empty ClOrdID of a chain from the order itself.
+            return;
+        }
+        if (model.isVersion5
+                && Messages.isQuery(request.type)
+                && model.policies.get(request.sessionId).isDropCopy()) {
+            // The model lacks these rules, which DropCopyStatusScenarioTest covers.
             return;
         }
         if (model.isVersion2) {

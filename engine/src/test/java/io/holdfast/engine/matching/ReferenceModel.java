@@ -31,6 +31,7 @@ final class ReferenceModel {
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
     boolean isVersion4;
+    boolean isVersion5;
     boolean isBudgetUsedUp;
 
     /** In time priority. */
@@ -41,6 +42,12 @@ final class ReferenceModel {
     private long inboundSeqNum;
     private long orderCount;
     long tradeCount;
+
+    /** The day's trades that have not been cancelled. */
+    final List<Trade> trades = new ArrayList<>();
+
+    /** One trade, with the numbers of its orders. */
+    record Trade(Fill fill, long buyOrderNumber, long sellOrderNumber) {}
 
     private record Key(int sessionId, String clOrdId) {}
 
@@ -120,7 +127,23 @@ final class ReferenceModel {
         cancelOrders(order -> getFirmId(order) == firmId, Reason.OPERATOR);
     }
 
+    void cancelTrade(Trade trade) {
+        trades.remove(trade);
+        for (long orderNumber : List.of(trade.buyOrderNumber, trade.sellOrderNumber)) {
+            Order order = ordersByClOrdId.values().stream()
+                    .filter(candidate -> candidate != null && candidate.orderId == orderNumber)
+                    .findAny()
+                    .orElseThrow();
+            order.quantity -= trade.fill.quantity();
+            order.filledQuantity -= trade.fill.quantity();
+            order.notional = order.notional.subtract(multiplyExactly(trade.fill.price(), trade.fill.quantity()));
+            order.status = order.isOpen() && order.filledQuantity == 0 ? '0' : order.status;
+            addUnsolicitedReport(order, 'H', trade.fill);
+        }
+    }
+
     void closeDay() {
+        trades.clear();
         cancelOrders(ReferenceModel::isDayOrder, Reason.END_OF_DAY);
         ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
     }
@@ -293,6 +316,8 @@ final class ReferenceModel {
         if (reason == Reason.NONE) {
             Fill fill =
                     new Fill(++tradeCount, Math.min(taker.getLeavesQuantity(), maker.getLeavesQuantity()), maker.price);
+            trades.add(
+                    new Trade(fill, (taker.isBuy() ? taker : maker).orderId, (taker.isBuy() ? maker : taker).orderId));
             for (Order order : List.of(taker, maker)) {
                 order.filledQuantity += fill.quantity();
                 order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
@@ -442,7 +467,7 @@ final class ReferenceModel {
                 ReportKind.EXECUTION,
                 RequestType.NONE,
                 execType,
-                order.reason,
+                execType == 'H' ? Reason.TRADE_CANCELLED : order.reason,
                 false,
                 fill,
                 order.getState(),

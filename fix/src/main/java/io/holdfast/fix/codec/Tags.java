@@ -15,6 +15,7 @@ public final class Tags {
     public static final int CUM_QTY = 14;
     public static final int END_SEQ_NO = 16;
     public static final int EXEC_ID = 17;
+    public static final int EXEC_REF_ID = 19;
     public static final int EXEC_INST = 18;
     public static final int EXEC_TRANS_TYPE = 20;
     public static final int LAST_PX = 31;

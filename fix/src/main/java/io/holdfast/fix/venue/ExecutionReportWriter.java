@@ -2,6 +2,7 @@ package io.holdfast.fix.venue;
 
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.OrderType;
@@ -12,7 +13,7 @@ import io.holdfast.protocol.sbe.RequestType;
 
 /** Writes the body of an ExecutionReport. Stored values are those of FIX 4.4, and are mapped here for FIX 4.2. */
 final class ExecutionReportWriter {
-    // Values of ExecType(150). Apart from the last two, they are also values of OrdStatus(39).
+    // Values of ExecType(150). Apart from the last three, they are also values of OrdStatus(39).
     static final char REJECTED = '8';
     private static final char PARTIALLY_FILLED = '1';
     private static final char FILLED = '2';
@@ -21,9 +22,11 @@ final class ExecutionReportWriter {
     private static final char PENDING_NEW = 'A';
     private static final char PENDING_REPLACE = 'E';
     private static final char TRADE = 'F';
+    private static final char TRADE_CANCEL = 'H';
     private static final char ORDER_STATUS = 'I';
 
     private static final char EXEC_TRANS_NEW = '0';
+    private static final char EXEC_TRANS_CANCEL = '1';
     private static final char EXEC_TRANS_STATUS = '3';
 
     /** Keeps the ExecIDs of pending notices apart from those of the engine, which are plain numbers. */
@@ -40,7 +43,7 @@ final class ExecutionReportWriter {
         writeState(writer, execType, ordStatus, version);
         fields.writeInstrument(writer, report.side(), version);
         writeTerms(writer, report);
-        if (execType == TRADE) {
+        if (execType == TRADE || execType == TRADE_CANCEL) {
             writeFill(writer, report, version);
         }
         writeQuantities(
@@ -119,7 +122,7 @@ final class ExecutionReportWriter {
 
     private static void writeState(FixWriter writer, char execType, char ordStatus, FixVersion version) {
         if (version == FixVersion.FIX_4_2) {
-            writer.putChar(Tags.EXEC_TRANS_TYPE, execType == ORDER_STATUS ? EXEC_TRANS_STATUS : EXEC_TRANS_NEW);
+            writer.putChar(Tags.EXEC_TRANS_TYPE, getExecTransType(execType));
             writer.putChar(Tags.EXEC_TYPE, getFix42ExecType(execType, ordStatus));
         } else {
             writer.putChar(Tags.EXEC_TYPE, execType);
@@ -127,9 +130,17 @@ final class ExecutionReportWriter {
         writer.putChar(Tags.ORD_STATUS, ordStatus);
     }
 
+    private static char getExecTransType(char execType) {
+        return switch (execType) {
+            case ORDER_STATUS -> EXEC_TRANS_STATUS;
+            case TRADE_CANCEL -> EXEC_TRANS_CANCEL;
+            default -> EXEC_TRANS_NEW;
+        };
+    }
+
     private static char getFix42ExecType(char execType, char ordStatus) {
         return switch (execType) {
-            case TRADE -> ordStatus == FILLED ? FILLED : PARTIALLY_FILLED;
+            case TRADE, TRADE_CANCEL -> ordStatus == FILLED ? FILLED : PARTIALLY_FILLED;
             case ORDER_STATUS -> ordStatus;
             default -> execType;
         };
@@ -152,6 +163,9 @@ final class ExecutionReportWriter {
         writer.putPrice(Tags.LAST_PX, report.lastPrice());
         if (version != FixVersion.FIX_4_2) {
             writer.putLong(Tags.SECONDARY_EXEC_ID, report.tradeId());
+        }
+        if (report.execType() == TRADE_CANCEL) {
+            writer.putLong(Tags.EXEC_REF_ID, TradeFields.getExecRefId(report));
         }
     }
 

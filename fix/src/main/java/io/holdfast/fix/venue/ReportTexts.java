@@ -107,6 +107,7 @@ final class ReportTexts {
             case MASS_CANCEL -> "Cancelled by OrderMassCancelRequest";
             case DISCONNECT -> "Cancelled on disconnect";
             case OPERATOR -> "Cancelled by the venue operator";
+            case TRADE_CANCELLED -> "Trade cancelled by the venue operator";
             case ORDER_NOT_IDENTIFIED -> "ClOrdID and OrderID do not identify one order";
             case FIRM_SUSPENDED -> "The firm is suspended at the venue's storage limit";
             case STORAGE_BUDGET -> "The venue is near its storage limit; cancels still work";

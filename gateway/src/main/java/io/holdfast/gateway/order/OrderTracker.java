@@ -4,6 +4,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -69,8 +70,15 @@ public final class OrderTracker {
             }
             return;
         }
-        readState(report);
         long key = readKey(cache, report);
+        // The last ClOrdID of a finished order may be that of a late copy, and belong to another order.
+        if (execType == TradeFields.EXEC_TYPE_TRADE_CANCEL
+                && report.leavesQuantity() == 0
+                && cache.containsOrder(key)
+                && !leadsToOrder(cache, key, report.orderId())) {
+            return;
+        }
+        readState(report);
         long origKey = report.origClOrdIdLength() == 0 ? 0 : readKey(cache, report);
         boolean isAmendment = origKey != 0 && (execType == EXEC_TYPE_CANCELED || execType == EXEC_TYPE_REPLACED);
         cache.putOrder(isAmendment ? origKey : key, state, state.leavesQuantity == 0, nowNs);

@@ -2,6 +2,7 @@ package io.holdfast.gateway.order;
 
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,6 @@ public final class PendingAmendments {
     public static final byte NOT_PENDING = 0;
 
     private static final byte EXEC_TYPE_NEW = '0';
-    private static final byte EXEC_TYPE_TRADE = 'F';
 
     /** Two longs in a map that has just doubled. */
     private static final int ENTRY_BYTES = 50;
@@ -92,7 +92,7 @@ public final class PendingAmendments {
         boolean isCancelPending = updateEntry(cancels, report, inboundSeqNum);
         boolean isReplacePending = updateEntry(replaces, report, inboundSeqNum);
         addUsedBytes(Math.min(0, (long) ENTRY_BYTES * (cancels.size() + replaces.size()) - usedBytes));
-        if (report.execType() != EXEC_TYPE_TRADE || report.leavesQuantity() == 0) {
+        if (!TradeFields.isTradeReport(report.execType()) || report.leavesQuantity() == 0) {
             return NOT_PENDING;
         }
         return isCancelPending

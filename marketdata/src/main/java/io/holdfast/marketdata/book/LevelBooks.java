@@ -8,6 +8,7 @@ import io.holdfast.marketdata.sbe.OrderReducedDecoder;
 import io.holdfast.marketdata.sbe.OrderRemovedDecoder;
 import io.holdfast.marketdata.sbe.PhaseChangedDecoder;
 import io.holdfast.marketdata.sbe.Side;
+import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
 import io.holdfast.marketdata.wire.FeedMessages;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class LevelBooks {
         default void onLevelChanged(LevelBook book, Side side, long price, long previousQuantity) {}
 
         default void onTrade(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {}
+
+        default void onTradeCancelled(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {}
 
         default void onPhaseChanged(LevelBook book) {}
     }
@@ -72,6 +75,15 @@ public final class LevelBooks {
             case OrderRemovedDecoder.TEMPLATE_ID -> {
                 removed.wrapAndApplyHeader(buffer, offset, header);
                 addQuantity(removed.instrumentId(), removed.side(), removed.price(), -removed.quantity());
+            }
+            case TradeCancelledDecoder.TEMPLATE_ID -> {
+                TradeCancelledDecoder trade = new TradeCancelledDecoder().wrapAndApplyHeader(buffer, offset, header);
+                listener.onTradeCancelled(
+                        getBook(trade.instrumentId()),
+                        trade.tradeId(),
+                        trade.tradePrice(),
+                        trade.quantity(),
+                        trade.timestampNs());
             }
             case InstrumentDefinedDecoder.TEMPLATE_ID ->
                 defineInstrument(new InstrumentDefinedDecoder().wrapAndApplyHeader(buffer, offset, header));

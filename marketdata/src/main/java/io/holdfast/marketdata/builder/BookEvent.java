@@ -25,6 +25,8 @@ final class BookEvent {
     /** No call of the listener, and not the same on every replica. */
     static final byte CURRENT_AS_OF = 15;
 
+    static final byte TRADE_CANCELLED = 20;
+
     private static final int ID_OFFSET = 0;
     private static final int PRICE_OFFSET = 8;
     private static final int VALUE_OFFSET = 16;

@@ -94,6 +94,15 @@ public final class BookEventWriter implements BookListener {
     }
 
     @Override
+    public void onTradeCancelled(int instrumentId, long tradeId, long price, int quantity) {
+        event.instrumentId = instrumentId;
+        event.value = tradeId;
+        event.price = price;
+        event.quantity = quantity;
+        writeEvent(BookEvent.TRADE_CANCELLED);
+    }
+
+    @Override
     public void onOrderRemoved(long orderId) {
         event.id = orderId;
         writeEvent(BookEvent.ORDER_REMOVED);

@@ -106,6 +106,8 @@ public final class FeedBuilder {
             case BookEvent.ORDER_ADDED -> addOrder();
             case BookEvent.ORDER_REDUCED -> reduceOrder();
             case BookEvent.ORDER_EXECUTED -> executeOrder();
+            case BookEvent.TRADE_CANCELLED ->
+                encoder.encodeTradeCancelled(event.instrumentId, event.value, event.price, event.quantity);
             case BookEvent.ORDER_REMOVED -> removeOrder(event.id);
             case BookEvent.ORDERS_CANCELLED ->
                 orders.collectSessionOrders(

@@ -17,6 +17,7 @@ import io.holdfast.marketdata.sbe.PhaseChangedEncoder;
 import io.holdfast.marketdata.sbe.Side;
 import io.holdfast.marketdata.sbe.SnapshotEndedEncoder;
 import io.holdfast.marketdata.sbe.SnapshotStartedEncoder;
+import io.holdfast.marketdata.sbe.TradeCancelledEncoder;
 import io.holdfast.marketdata.wire.FeedMessages;
 import io.holdfast.marketdata.wire.FeedPosition;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -119,6 +120,16 @@ final class FeedEncoder {
                 .remainingQuantity(records.getInt(slot, QUANTITY))
                 .tradeId(tradeId)
                 .tradePrice(tradePrice)
+                .limit();
+    }
+
+    void encodeTradeCancelled(int instrumentId, long tradeId, long tradePrice, int quantity) {
+        heldLength = new TradeCancelledEncoder()
+                .wrapAndApplyHeader(claimBuffer(), 0, header)
+                .instrumentId(instrumentId)
+                .tradeId(tradeId)
+                .tradePrice(tradePrice)
+                .quantity(quantity)
                 .limit();
     }
 

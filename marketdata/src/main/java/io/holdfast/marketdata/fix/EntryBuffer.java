@@ -58,9 +58,9 @@ final class EntryBuffer {
         finishEntry();
     }
 
-    void addTrade(String symbol, long tradeId, long price, long quantity, long timestampNs) {
+    void addTrade(char action, String symbol, long tradeId, long price, long quantity, long timestampNs) {
         writer.beginFields();
-        writer.putChar(Tags.MD_UPDATE_ACTION, NEW);
+        writer.putChar(Tags.MD_UPDATE_ACTION, action);
         writer.putChar(Tags.MD_ENTRY_TYPE, TRADE);
         writer.putLong(Tags.MD_ENTRY_ID, tradeId);
         writer.putText(Tags.SYMBOL, symbol);

@@ -190,9 +190,19 @@ final class LevelPublisher {
 
         @Override
         public void onTrade(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {
+            addTradeEntry(EntryBuffer.NEW, book, tradeId, price, quantity, timestampNs);
+        }
+
+        @Override
+        public void onTradeCancelled(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {
+            addTradeEntry(EntryBuffer.DELETE, book, tradeId, price, quantity, timestampNs);
+        }
+
+        private void addTradeEntry(
+                char action, LevelBook book, long tradeId, long price, long quantity, long timestampNs) {
             InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
             if (channel != null) {
-                channel.trades.addTrade(book.getSymbol(), tradeId, price, quantity, timestampNs);
+                channel.trades.addTrade(action, book.getSymbol(), tradeId, price, quantity, timestampNs);
                 markChanged(channel);
                 if (channel.trades.getLength() >= MAX_PENDING_TRADE_BYTES) {
                     sendTrades(channel);

@@ -34,6 +34,7 @@ import io.holdfast.protocol.sbe.ListNumberedMessagesDecoder;
 import io.holdfast.protocol.sbe.ListOrdersDecoder;
 import io.holdfast.protocol.sbe.ListReportsDecoder;
 import io.holdfast.protocol.sbe.ListSessionsDecoder;
+import io.holdfast.protocol.sbe.ListTradesDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
@@ -70,6 +71,7 @@ public final class OperatorService implements LinkHandler {
             .allowMessage(ListFailoverDelaysDecoder.class)
             .allowMessage(ListCommitDelaysDecoder.class)
             .allowMessage(ReadArchiveBlockDecoder.class)
+            .allowMessage(ListTradesDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
             .allowMessage(CheckDefinitionsDecoder.class)
             .allowMessage(ListSessionsDecoder.class)
@@ -104,6 +106,7 @@ public final class OperatorService implements LinkHandler {
     private final Listings listings;
     private final Listings staleListings;
     private final ArchiveRequests archiveRequests;
+    private final TradeRequests tradeRequests;
     private final BackupRequests backupRequests;
     private boolean hasReceivedSweepCommand;
 
@@ -125,6 +128,7 @@ public final class OperatorService implements LinkHandler {
         listings = new Listings(engine, replica::isServing);
         staleListings = new Listings(engine, replica::hasState);
         archiveRequests = new ArchiveRequests(archive);
+        tradeRequests = new TradeRequests(engine, replica::hasState);
         status.addRecoveryCondition(archive::isFetchingDays);
         backupRequests = new BackupRequests(
                 environment,
@@ -211,6 +215,9 @@ public final class OperatorService implements LinkHandler {
                 staleListings.readArchivedSessions(
                         link, new ReadArchivedSessionsDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
+            case ListTradesDecoder.TEMPLATE_ID -> {
+                return tradeRequests.listTrades(link, buffer, offset);
+            }
             case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
                 return archiveRequests.readBlock(link, buffer, offset);
             }

@@ -64,6 +64,13 @@ public final class BookEvents {
         }
     }
 
+    public void onTradeCancelled(int instrumentIndex, long tradeId, long price, int quantity) {
+        countMessages(1);
+        if (listener != null) {
+            listener.onTradeCancelled(instrumentIndex, tradeId, price, quantity);
+        }
+    }
+
     /** The order need not be in a book. */
     public void onOrderRemoved(int order) {
         if (listener != null) {

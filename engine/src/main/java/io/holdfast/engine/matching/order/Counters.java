@@ -57,6 +57,10 @@ public final class Counters extends RegionView {
         return addLong(LAST_EXEC_ID, 1);
     }
 
+    public long getLastTradeId() {
+        return getLong(LAST_TRADE_ID);
+    }
+
     public long allocateTradeId() {
         return addLong(LAST_TRADE_ID, 1);
     }

@@ -13,6 +13,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
+import java.math.BigInteger;
 import org.agrona.UnsafeApi;
 
 /** Every order of the day, open, closed or rejected, in one cache line each. An order is named by its handle. */
@@ -219,6 +220,20 @@ public final class Orders extends RecordPool {
             putLong(order, AVERAGE_PRICE, average + quotient * quantity + remainder / filledQuantity);
             putInt(order, AVERAGE_PRICE_REMAINDER, (int) (remainder % filledQuantity));
         }
+    }
+
+    /** Undoes {@link #addFill}, and lowers the order's quantity too, so that its open quantity stays. */
+    public void removeFill(int order, int quantity, long price) {
+        BigInteger notional = BigInteger.valueOf(getAveragePrice(order))
+                .multiply(BigInteger.valueOf(getFilledQuantity(order)))
+                .add(BigInteger.valueOf(getInt(order, AVERAGE_PRICE_REMAINDER)))
+                .subtract(BigInteger.valueOf(price).multiply(BigInteger.valueOf(quantity)));
+        addInt(order, QUANTITY, -quantity);
+        int filledQuantity = addInt(order, FILLED_QUANTITY, -quantity);
+        BigInteger[] average = (filledQuantity == 0 ? BigInteger.ZERO : notional)
+                .divideAndRemainder(BigInteger.valueOf(Math.max(1, filledQuantity)));
+        putLong(order, AVERAGE_PRICE, average[0].longValue());
+        putInt(order, AVERAGE_PRICE_REMAINDER, average[1].intValue());
     }
 
     /** Closes an order that is in no level. Its ClOrdIDs are released once {@code day} is over. */

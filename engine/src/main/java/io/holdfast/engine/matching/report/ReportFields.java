@@ -8,6 +8,7 @@ import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -101,6 +102,13 @@ final class ReportFields {
         offset = origClOrdId.encodeField(bytes, offset);
         offset = symbol.encodeShortField(bytes, offset);
         textsEnd = account.encodeShortField(bytes, offset);
+    }
+
+    /** Completes the report of a trade's cancel, and passes it to {@code sink}. */
+    void publishTradeCancel(ReportSink sink, int sessionId, Attributes attributes, long execRefId) {
+        ByteArrays.putByte(bytes, MESSAGE_OFFSET + MessageHeaderEncoder.versionEncodingOffset(), ClusterVersion.V5);
+        int fieldOffset = attributes.encodeField(bytes, textsEnd) - MESSAGE_OFFSET;
+        sink.onReport(sessionId, buffer, 0, TradeFields.encodeCancelField(buffer, fieldOffset, execRefId));
     }
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */

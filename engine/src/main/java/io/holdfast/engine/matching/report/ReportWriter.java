@@ -14,6 +14,7 @@ import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportKind;
@@ -165,6 +166,14 @@ public final class ReportWriter {
         publishUnsolicitedReport(order);
     }
 
+    /** {@code execRefId} is the ExecID of the fill. */
+    public void reportTradeCancel(int order, long tradeId, int quantity, long price, long execRefId) {
+        report.setEvent(RequestType.NONE, 0, TradeFields.EXEC_TYPE_TRADE_CANCEL, Reason.TRADE_CANCELLED);
+        report.setTrade(tradeId, quantity, price);
+        report.setExecution(counters.allocateExecId(), timestampNs);
+        report.publishTradeCancel(sink, encodeOwnReport(order, EMPTY_TEXT), orderAttributes, execRefId);
+    }
+
     /** Reports that the venue cancelled or expired an order. */
     public void reportClosedOrder(int order) {
         report.setEvent(RequestType.NONE, 0, orders.getStatus(order), orders.getClosingReason(order));
@@ -251,10 +260,15 @@ public final class ReportWriter {
     }
 
     private void publishOrder(int order, Text origClOrdId, ReportSink target) {
+        report.publishReport(target, encodeOwnReport(order, origClOrdId), orderAttributes, rules.isVersion2Active());
+    }
+
+    /** Encodes the order for its own session, and returns that. */
+    private int encodeOwnReport(int order, Text origClOrdId) {
         int sessionId = orders.getSessionId(order);
         encodeOrder(order, 0);
         report.setTexts(sessionId, orders.loadClOrdId(order, orderClOrdId), origClOrdId, symbol, account);
-        report.publishReport(target, sessionId, orderAttributes, rules.isVersion2Active());
+        return sessionId;
     }
 
     private void publishAnswer(Request request, int ownerSessionId, Text clOrdId, Text origClOrdId) {

@@ -1,0 +1,7 @@
+package io.holdfast.control.operator;
+
+/** A trade of the day that follows {@code dayNumber} closes. */
+public record Trade(int dayNumber, long tradeId, String symbol, long price, int quantity, Fill buy, Fill sell) {
+    /** One side's report. */
+    public record Fill(int sessionId, long orderId, long execId) {}
+}

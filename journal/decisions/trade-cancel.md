@@ -1,0 +1,34 @@
+# Finding a trade to cancel
+
+## Problem
+
+`trades cancel` gets only a trade ID. The engine needs both orders, the price, the quantity and the two ExecIDs. No table of
+trades exists, and the state must not grow with the day. The sizes below are computed, not measured, for a day of a billion
+requests, 100 million trades and 250 GB of uncompressed reports.
+
+## Options
+
+| option | state | cost for each trade | verdict |
+| --- | --- | --- | --- |
+| A table of trades in the state | 4.4 GB | A cache line | Images would grow with the day again. |
+| Trade records beside the order history | An index entry for each block | A second record of what the fills already hold | More code in the most delicate part of the engine |
+| The command searches the report store by bisection, since trade IDs rise | None | None | A probe that meets no trade must scan on. Ten minutes of an auction's call phase at 300,000 requests/s are 36 GB without one. |
+| **A sparse index of the store, and the command reads the fills** | 1 MB | One comparison for each fill | Chosen |
+
+## Design
+
+`TradeIndex` has a row for each 4 MiB of the store in which a trade report starts. The command reads at most that span with
+`ListTrades`, and then commits a `CancelTrade` that repeats both fills. The same listing serves `export trades` during the day.
+
+The engine trusts the command's price and ExecIDs, as it trusts any operator's command. It checks the day, the sides and the
+filled quantities, and keeps the day's cancelled IDs, so that a trade is cancelled once. An evicted order returns from the history first.
+
+A filled order whose only trade is cancelled keeps 39=2, with 38=0. Any other status would tell the broker of an event that
+did not happen, and 39=2 keeps meaning that 14 equals 38.
+
+The report needs the fill's ExecID. A fixed field would add 8 bytes to every report, so trade reports alone get a last variable field.
+
+## Limits
+
+- On the day on which cluster version 5 is activated, a search for the first indexed trade or an earlier one reads the day from its start.
+- The band's reference price is not taken back, because the price before the trade is not known.

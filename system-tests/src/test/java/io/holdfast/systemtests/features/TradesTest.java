@@ -1,0 +1,125 @@
+package io.holdfast.systemtests.features;
+
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
+import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatSell;
+import static io.holdfast.systemtests.fixture.Orders.formatStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.config.FeedEntry;
+import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
+import io.holdfast.systemtests.clients.QuickFixJavaEngine;
+import io.holdfast.systemtests.clients.StockEngine;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
+import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quickfix.ConfigError;
+
+/** Trades and their cancels, as QuickFIX/J, the feeds and the records show them. */
+@Execution(ExecutionMode.SAME_THREAD)
+class TradesTest {
+    @AutoClose
+    private static TestCluster cluster;
+
+    private final List<StockEngine> engines = new ArrayList<>();
+    private final String symbol = cluster.allocateSymbol();
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.startWithLearners(3, 1, "", _ -> {});
+    }
+
+    @AfterEach
+    void closeEngines() {
+        engines.forEach(engine -> engine.assertNoSessionMessage("3"));
+        engines.forEach(StockEngine::close);
+        cluster.startAllNodes();
+    }
+
+    @Test
+    void cancelReachesBothSidesTheDropCopyTheFeedsAndTheRecordsAfterLeaderKill() throws Exception {
+        TestSession buyerSession = cluster.addSession();
+        StockEngine buyer = startEngine(buyerSession);
+        StockEngine seller = startEngine(cluster.addSession("begin_string=FIX.4.2"));
+        StockEngine copy = startEngine(
+                cluster.addSession("begin_string=FIXT.1.1", "drop_copy=true", "firm=" + buyerSession.firm()));
+        FeedEntry feed = cluster.getNodes().getClusterFile().readFeeds().getFirst();
+        try (QuickFixFeedReader levels = new QuickFixFeedReader(feed, buyerSession, symbol);
+                NassauFeedReader orders = new NassauFeedReader(feed, 0)) {
+            levels.waitForMessage("|35=W|");
+            seller.expectResponse(formatSell("S1", symbol, 10, "10"), "150=0");
+            seller.expectResponse(formatSell("S2", symbol, 30, "12"), "150=0");
+            buyer.expectResponse(formatBuy("B", symbol, 100, "12"), "150=0");
+            buyer.expectMessage("150=F|31=10");
+            ReceivedMessage fill = buyer.expectMessage("150=F|31=12|14=40|6=11.5");
+            seller.expectMessage("11=S1|150=2");
+            String sellExecId = seller.expectMessage("11=S2|150=2").getValue(17);
+            String tradeId = fill.getValue(527);
+
+            cluster.getNodes().killNode(cluster.findLeader());
+            assertThat(runCommand(cluster, "trades", "cancel", tradeId, "--reason", "wrong price")
+                            .assertExitCode(0))
+                    .contains("30 " + symbol + " at 12");
+            runCommand(cluster, "trades", "cancel", tradeId, "--reason", "again")
+                    .assertExitCode(4);
+
+            String expectedFields =
+                    "150=H|11=B|39=1|38=70|14=10|151=60|6=10|31=12|32=30|527=" + tradeId + "|19=" + fill.getValue(17);
+            buyer.expectMessage(expectedFields);
+            for (String earlierFields : List.of("150=0", "150=F", "150=F")) {
+                copy.expectMessage(earlierFields);
+            }
+            copy.expectMessage(expectedFields);
+            seller.expectMessage("20=1|150=2|11=S2|39=2|38=0|14=0|151=0|6=0|32=30|19=" + sellExecId);
+            buyer.expectResponse(formatStatus("B", symbol), "150=I|38=70|14=10|151=60");
+            levels.waitForMessage("|279=2|269=2|278=" + tradeId + "|55=" + symbol + "|270=12|271=30|");
+            assertThat(new TradeCancelledDecoder()
+                            .wrapAndApplyHeader(
+                                    orders.readMessages(6).getLast(),
+                                    0,
+                                    new io.holdfast.marketdata.sbe.MessageHeaderDecoder())
+                            .tradeId())
+                    .hasToString(tradeId);
+            assertThat(runCommand(cluster, "audit", buyerSession.senderCompId(), "--cl-ord-id", "B")
+                            .assertExitCode(0))
+                    .contains("|150=H|", "|19=" + fill.getValue(17) + "|");
+            assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))
+                    .contains("wrong price");
+
+            String date = LocalDate.now(ZoneOffset.UTC).toString();
+            runCommand(cluster, "close-day").assertExitCode(0);
+            runCommand(cluster, "trades", "cancel", String.valueOf(Long.parseLong(tradeId) - 1), "--reason", "late")
+                    .assertExitCode(4);
+            assertThat(runCommand(cluster, "export", "trades", "--date", date, "--format", "jsonl")
+                            .parseJsonLines())
+                    .filteredOn(row -> row.get("exec_type").asText().equals("H"))
+                    .map(row -> row.get("trade_id") + " " + row.get("exec_ref_id"))
+                    .containsExactly(tradeId + " " + fill.getValue(17), tradeId + " " + sellExecId);
+            runCommand(cluster, "export", "orders", "--date", date).assertExitCode(0);
+        }
+    }
+
+    @Test
+    void cancelNeedsAnExistingTradeAndAReason() {
+        assertThat(runCommand(cluster, "trades", "cancel", "999999", "--reason", "unknown")
+                        .assertExitCode(4))
+                .contains("no trade with the ID 999999");
+        runCommand(cluster, "trades", "cancel", "1").assertExitCode(2);
+    }
+
+    private StockEngine startEngine(TestSession session) throws ConfigError {
+        engines.add(new QuickFixJavaEngine(session, cluster.getFixAddress(0), "ValidateUserDefinedFields=Y"));
+        engines.getLast().waitUntilLoggedOn(1);
+        return engines.getLast();
+    }
+}
