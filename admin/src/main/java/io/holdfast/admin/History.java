@@ -85,13 +85,13 @@ public final class History {
     }
 
     /** Reads the lines within {@code maxBytes} before {@code endPosition}, where 0 is the end. A failure gives nothing. */
-    void readPage(HistoryFile file, long endPosition, int maxBytes, Consumer<Optional<Page>> onPage) {
+    void readPage(String path, long endPosition, int maxBytes, Consumer<Optional<Page>> onPage) {
         if (pendingReadCount == MAX_PENDING_READ_COUNT) {
             onPage.accept(Optional.empty());
             return;
         }
         pendingReadCount++;
-        worker.submit(new ResultTask<>(() -> readLines(file.getPath(), endPosition, maxBytes), page -> {
+        worker.submit(new ResultTask<>(() -> readLines(path, endPosition, maxBytes), page -> {
             pendingReadCount--;
             onPage.accept(page);
         }));

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers ListHistory and QueryCredentials. */
 final class NodeQueries {
@@ -47,12 +48,13 @@ final class NodeQueries {
 
     private void sendHistory(Link link, ListHistoryDecoder query) {
         long commandId = query.commandId();
-        if (query.topic() >= HistoryFile.ALL.size() || query.cursor() < 0 || query.maxBytes() < 1) {
+        String path = findPath(query.topic());
+        if (path == null || query.cursor() < 0 || query.maxBytes() < 1) {
             OperatorReplies.sendResult(link, commandId, CommandOutcome.INVALID);
             return;
         }
         history.readPage(
-                HistoryFile.ALL.get(query.topic()),
+                path,
                 query.cursor(),
                 Math.min(query.maxBytes(), MAX_PAGE_BYTES),
                 result -> result.ifPresentOrElse(
@@ -63,6 +65,16 @@ final class NodeQueries {
                                 page.text(),
                                 page.text().capacity()),
                         () -> OperatorReplies.sendResult(link, commandId, CommandOutcome.CONFLICT)));
+    }
+
+    private static @Nullable String findPath(int topicNumber) {
+        int flightIndex = topicNumber - FlightLog.FIRST_TOPIC_NUMBER;
+        if (flightIndex >= 0 && flightIndex < FlightLog.PATHS.size()) {
+            return FlightLog.PATHS.get(flightIndex);
+        }
+        return topicNumber < HistoryFile.ALL.size()
+                ? HistoryFile.ALL.get(topicNumber).getPath()
+                : null;
     }
 
     private void sendCredentials(Link link, long commandId) {

@@ -59,7 +59,10 @@ class HistoryTest {
         do {
             long endPosition = pages.isEmpty() ? 0 : pages.getFirst().startPosition();
             node.execute(() -> history.readPage(
-                    History.Topic.OUTAGES.getOwnFile(), endPosition, 300, page -> pages.addFirst(page.orElseThrow())));
+                    History.Topic.OUTAGES.getOwnFile().getPath(),
+                    endPosition,
+                    300,
+                    page -> pages.addFirst(page.orElseThrow())));
             simulator.runFor(SECOND_NS / 10);
         } while (pages.getFirst().startPosition() > 0);
         return pages.stream()

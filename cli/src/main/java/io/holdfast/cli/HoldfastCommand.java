@@ -5,6 +5,7 @@ import io.holdfast.cli.admin.ArchiveCommand;
 import io.holdfast.cli.admin.BookCommand;
 import io.holdfast.cli.admin.CanStopCommand;
 import io.holdfast.cli.admin.CredentialsCommand;
+import io.holdfast.cli.admin.ExplainCommand;
 import io.holdfast.cli.admin.FirmsCommand;
 import io.holdfast.cli.admin.HistoryCommand;
 import io.holdfast.cli.admin.InstrumentsCommand;
@@ -95,6 +96,7 @@ public final class HoldfastCommand {
             NodeAdminCommands.TransferLeader.class,
             CanStopCommand.class,
             HistoryCommand.class,
+            ExplainCommand.class,
             MoveCommands.DrainGateway.class,
             MembershipCommands.AddGateway.class,
             MembershipCommands.RetireGateway.class,

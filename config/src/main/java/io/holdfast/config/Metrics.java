@@ -1,5 +1,6 @@
 package io.holdfast.config;
 
+import io.holdfast.platform.PeakDuration;
 import io.holdfast.protocol.sbe.NodeState;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,7 @@ public final class Metrics {
         private final Descriptor descriptor;
         private final AtomicLongArray bucketCounts = new AtomicLongArray(BUCKET_COUNT);
         private final AtomicLong sumNs = new AtomicLong();
+        private final PeakDuration peak = new PeakDuration();
 
         private Histogram(Descriptor descriptor) {
             this.descriptor = descriptor;
@@ -147,6 +149,11 @@ public final class Metrics {
             int bucketIndex = Math.min(Long.SIZE - Long.numberOfLeadingZeros(multiple), BUCKET_COUNT - 1);
             bucketCounts.setOpaque(bucketIndex, bucketCounts.getPlain(bucketIndex) + 1);
             sumNs.setOpaque(sumNs.getPlain() + durationNs);
+            peak.recordDuration(durationNs);
+        }
+
+        public PeakDuration getPeak() {
+            return peak;
         }
 
         public long getBucketCount(int bucketIndex) {

@@ -93,6 +93,15 @@ public interface ReplicatedLog extends Agent, LinkHandler {
         return 0;
     }
 
+    /** Returns how many elections for {@code cause} this replica has won. */
+    default long getLeaderChangeCount(ElectionCause cause) {
+        return 0;
+    }
+
+    default boolean isWritingSnapshot() {
+        return false;
+    }
+
     /** Sets who learns of each handover that this replica starts, and of each election that it wins. */
     default void setLeaderChangeListener(Consumer<LeaderChange> listener) {}
 

@@ -7,6 +7,7 @@ import io.holdfast.config.Metrics;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.ReleaseVersion;
 import io.holdfast.engine.snapshot.SnapshotReader;
+import io.holdfast.node.flight.FlightRecorder;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.EventLoop;
@@ -76,6 +77,7 @@ final class NodeRunner {
             addCertificateMetrics(node.metrics(), certificates);
             addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
+            FlightRecorder.startRecording(loop, node.metrics());
             placeThreads(config, nodeId, loop, node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
             SystemdWatchdog.startNotifying(server::getLastIterationNs);

@@ -5,6 +5,7 @@ import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.control.Polling;
 import io.holdfast.node.PlacementPolicy.State;
+import io.holdfast.node.flight.ThreadNames;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -140,13 +141,7 @@ public final class ThreadPlacement {
         return List.of(Objects.requireNonNullElse(directory.list(), new String[0]));
     }
 
-    /** Returns an empty string if the thread has ended. */
     private static String readName(File directory, String threadId) {
-        try {
-            return Files.readString(directory.toPath().resolve(threadId, "comm"))
-                    .strip();
-        } catch (IOException e) {
-            return "";
-        }
+        return ThreadNames.readName(directory.toPath().resolve(threadId));
     }
 }

@@ -5,7 +5,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -61,7 +63,9 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final @Nullable EventLoop parent;
     private final List<EventLoop> children = new ArrayList<>();
     private final List<Thread> childThreads = new ArrayList<>();
+    private final Map<String, PeakDuration> childPeaks = new LinkedHashMap<>();
     private final LoopLease lease = new LoopLease();
+    private final PeakDuration iterationPeak = new PeakDuration();
     private Agent agent = _ -> 0;
     private @Nullable PollPacer pacer;
     private boolean isThreadShared;
@@ -115,10 +119,12 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private void runIterations() {
         long timeoutMs = 0;
         long lastWorkNs = clock.getNanoTime();
+        long previousEndNs = lastWorkNs;
         while (!isStopRequested) {
             if (lease.isRequested()) {
                 isSpinning = false;
                 lease.grantAndWait();
+                previousEndNs = clock.getNanoTime();
                 timeoutMs = 0;
                 continue;
             }
@@ -126,6 +132,8 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
             long startNs = clock.getNanoTime();
             workCount += runAgent(startNs) + runLeasedChildren(startNs);
             long nowNs = clock.getNanoTime();
+            iterationPeak.recordDuration(nowNs - Math.min(startNs, previousEndNs + timeoutMs * NANOS_PER_MILLI));
+            previousEndNs = nowNs;
             if (workCount > 0) {
                 lastWorkNs = nowNs;
                 spinPolicy.recordWork(nowNs - startNs, nowNs);
@@ -208,6 +216,16 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         network.openConnectionPair(acceptor);
     }
 
+    /**
+     * Returns the time of an iteration, without the wait that it has requested, by the name of each loop's thread. This loop has the
+     * name {@code ownName}, and its time includes the children that run on its thread.
+     */
+    public Map<String, PeakDuration> getIterationPeaks(String ownName) {
+        Map<String, PeakDuration> peaks = new LinkedHashMap<>(Map.of(ownName, iterationPeak));
+        peaks.putAll(childPeaks);
+        return peaks;
+    }
+
     /** Makes {@link #run} return after its current iteration. */
     public void stop() {
         isStopRequested = true;
@@ -279,6 +297,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     public ChildLoop createLoop(String name) {
         EventLoop child = new EventLoop(disk, options, this);
         children.add(child);
+        childPeaks.put(name, child.iterationPeak);
         Thread.Builder builder = Thread.ofPlatform()
                 .name(name)
                 .daemon()

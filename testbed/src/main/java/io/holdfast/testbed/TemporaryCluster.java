@@ -1,5 +1,6 @@
 package io.holdfast.testbed;
 
+import io.holdfast.admin.FlightLog;
 import io.holdfast.config.file.ClusterGenerator;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.SessionsFile;
@@ -21,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
@@ -145,7 +147,17 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Returns what {@code node} has logged in all its starts. */
     public String readLog(NodeId node) {
-        Path log = nodes.getLogFile(node);
+        return readText(nodes.getLogFile(node));
+    }
+
+    /** Returns the samples that the flight recorder of {@code node} has saved, the oldest first. */
+    public String readFlightLog(NodeId node) {
+        return FlightLog.PATHS.reversed().stream()
+                .map(path -> readText(nodes.getDataDirectory(node).resolve(path)))
+                .collect(Collectors.joining());
+    }
+
+    private static String readText(Path log) {
         try {
             return FileStatus.isPresent(log) ? Files.readString(log, StandardCharsets.ISO_8859_1) : "";
         } catch (IOException e) {

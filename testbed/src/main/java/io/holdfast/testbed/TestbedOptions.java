@@ -151,6 +151,7 @@ public final class TestbedOptions {
     public void saveLogs(TemporaryCluster cluster, String namePrefix) {
         for (NodeId node : cluster.getNodes().getConfig().listNodes()) {
             saveFile(namePrefix + node + ".log", () -> cluster.readLog(node));
+            saveFile(namePrefix + node + ".flight", () -> cluster.readFlightLog(node));
         }
     }
 

@@ -35,6 +35,12 @@ public final class HistoryCommand extends AdminCommand {
         if (limit < 1) {
             throw new IllegalArgumentException("--limit is " + limit + "; expected at least 1");
         }
+        List<HistoryEvent> events = createReader(client).readEvents(topic, HistoryCommand::printFailure);
+        output.printRows(HistoryRows.mergeEvents(topic, events, limit));
+    }
+
+    /** Names each unreachable node on standard error, and fails if all are. */
+    static HistoryReader createReader(OperatorClient client) {
         ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
         List<NodeStatus> absentNodes =
                 status.nodes().stream().filter(node -> node.state() == null).toList();
@@ -42,10 +48,11 @@ public final class HistoryCommand extends AdminCommand {
             throw new CommandException(CommandException.UNAVAILABLE, "no node answers: " + status.describeProblems());
         }
         absentNodes.forEach(node -> printOmission(node.node() + " is unreachable"));
-        List<HistoryEvent> events = new HistoryReader(client, status)
-                .readEvents(topic, failure -> printOmission(String.valueOf(failure.getMessage())));
+        return new HistoryReader(client, status);
+    }
 
-        output.printRows(HistoryRows.mergeEvents(topic, events, limit));
+    static void printFailure(CommandException failure) {
+        printOmission(String.valueOf(failure.getMessage()));
     }
 
     private static void printOmission(String cause) {

@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.ElectionCause;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogPosition;
 import io.holdfast.consensus.ReplicatedLog;
@@ -10,6 +11,8 @@ import io.holdfast.consensus.sbe.VoteRequestDecoder;
 import io.holdfast.consensus.storage.HardState;
 import io.holdfast.consensus.storage.LogStore;
 import io.holdfast.platform.Membership;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ final class Election {
     private final Leader leader;
     private final LeadershipPolicy policy;
     private final RandomGenerator random;
+    private final Map<ElectionCause, Long> wonCounts = new EnumMap<>(ElectionCause.class);
     private final LogPosition candidatePosition = new LogPosition();
 
     private boolean isLeaderTooSlow;
@@ -49,7 +53,7 @@ final class Election {
     private long agreementNs;
     private long campaignStartNs;
     private long electedNs;
-    private @Nullable String cause;
+    private @Nullable ElectionCause cause;
 
     Election(
             Replica replica,
@@ -102,7 +106,7 @@ final class Election {
         if (replica.observeTerm(peer.term, nowNs)
                 && peer.index == replica.getLeaderIndex()
                 && peer.leaderIndex != peer.index) {
-            startSuspicion("the leader stepped down", nowNs);
+            startSuspicion(ElectionCause.STEP_DOWN, nowNs);
         }
     }
 
@@ -124,7 +128,7 @@ final class Election {
             replica.changeState(Replica.State.WAITING, ReplicatedLog.NO_NODE, "it voted");
         } else {
             // If a majority refuses, the next election need not wait for this one to time out.
-            startSuspicion("it refused the candidate", nowNs);
+            startSuspicion(ElectionCause.REFUSED_CANDIDATE, nowNs);
         }
     }
 
@@ -138,7 +142,7 @@ final class Election {
     void onLinkReset(int member, long nowNs) {
         grantedMembers &= ~Membership.toSet(member);
         if (member == replica.getLeaderIndex()) {
-            startSuspicion("the link to the leader closed", nowNs);
+            startSuspicion(ElectionCause.CLOSED_LINK, nowNs);
         }
     }
 
@@ -158,7 +162,7 @@ final class Election {
             if (!log.isVoteDurable()) {
                 detector.restartTimer(nowNs);
             } else if (nowNs - detector.getDeadlineNs() >= 0) {
-                startSuspicion("the election timed out", nowNs);
+                startSuspicion(ElectionCause.ELECTION_TIMEOUT, nowNs);
             }
         }
         if (replica.getState() == Replica.State.SUSPECTING
@@ -175,19 +179,25 @@ final class Election {
     void logElection(long nowNs) {
         // The first election after a start replaces no leader.
         if (cause != null) {
+            wonCounts.put(cause, getWonCount(cause) + 1);
             replica.changeListener.accept(new LeaderChange(
                     replica.getTerm(),
-                    cause,
+                    cause.getDescription(),
                     new LeaderChange.Phases(detectionNs, agreementNs, electedNs - campaignStartNs, nowNs - electedNs)));
         }
         LOG.info(
-                "matcher-{} leads term {}: detection {} us, agreement {} us, vote {} us, first commit {} us",
+                "matcher-{} leads term {}: detection {} us, agreement {} us, vote {} us, first commit {} us; {}",
                 config.selfIndex(),
                 replica.getTerm(),
                 detectionNs / 1000,
                 agreementNs / 1000,
                 (electedNs - campaignStartNs) / 1000,
-                (nowNs - electedNs) / 1000);
+                (nowNs - electedNs) / 1000,
+                cause == null ? "it has started" : cause.getDescription());
+    }
+
+    long getWonCount(ElectionCause electionCause) {
+        return wonCounts.getOrDefault(electionCause, 0L);
     }
 
     private boolean canVote(long term) {
@@ -216,7 +226,7 @@ final class Election {
         if (handoverTerm == replica.getTerm()) {
             handoverTerm = 0;
             if (handoverIndex == log.getLastIndex() && !gate.isClosed() && canVote(replica.getTerm() + 1)) {
-                cause = "the leader handed over";
+                cause = ElectionCause.TRANSFER;
                 detectionNs = 0;
                 suspicionStartNs = nowNs;
                 startCampaign(replica.getTerm() + 1, nowNs);
@@ -228,7 +238,7 @@ final class Election {
         long timeoutNs = detector.getTimeoutNs();
         if (silenceNs >= timeoutNs || (silenceNs >= timeoutNs * 3 / 4 && getOfferingSet(nowNs) != 0)) {
             detector.suspectLeader(replica.getLeaderIndex());
-            startSuspicion("the leader is silent", nowNs);
+            startSuspicion(ElectionCause.SILENCE, nowNs);
         } else {
             watchLeaderLatency(replica.getPeer(replica.getLeaderIndex()), nowNs);
         }
@@ -243,17 +253,17 @@ final class Election {
             TransferReason reason = policy.recordReplacement(leaderPeer, nowNs);
             replica.recordTransfer(reason);
             LOG.info("A majority replaces matcher-{}: {}", leaderPeer.index, reason.getDescription());
-            startSuspicion("the leader is too costly", nowNs);
+            startSuspicion(ElectionCause.SLOW_LEADER, nowNs);
         }
     }
 
-    private void startSuspicion(String reason, long nowNs) {
+    private void startSuspicion(ElectionCause reason, long nowNs) {
         suspectedTerm = replica.getState() == Replica.State.FOLLOWING ? replica.getTerm() : 0;
         isLeaderTooSlow = false;
         detectionNs = detector.getSilenceNs(nowNs);
         suspicionStartNs = nowNs;
         cause = reason;
-        replica.suspectLeader(reason);
+        replica.suspectLeader(reason.getDescription());
     }
 
     private boolean isOffering(Peer peer, long nowNs) {

@@ -5,6 +5,7 @@ import io.holdfast.consensus.sbe.ProbeDecoder;
 import io.holdfast.consensus.sbe.ProbeEncoder;
 import io.holdfast.consensus.snapshot.Applier;
 import io.holdfast.platform.DelayEstimator;
+import java.util.function.LongConsumer;
 
 /** Measures this replica's {@link MeasuredLatency}, and exchanges it with every member in Probes, which also time the round trips. */
 final class LatencyMonitor {
@@ -13,12 +14,14 @@ final class LatencyMonitor {
     private final Applier applier;
     private final LeadershipPolicy policy;
     private final DelayEstimator applyDelay = new DelayEstimator();
+    private final LongConsumer applyTimer;
     private final long[] memberValues;
     private long applyTargetIndex;
     private long lastAppliedIndex;
     private long probeSentNs;
 
-    LatencyMonitor(Replica replica, Applier applier, LeadershipPolicy policy, long nowNs) {
+    LatencyMonitor(Replica replica, Applier applier, LeadershipPolicy policy, LongConsumer applyTimer, long nowNs) {
+        this.applyTimer = applyTimer;
         this.replica = replica;
         this.applier = applier;
         this.policy = policy;
@@ -86,6 +89,9 @@ final class LatencyMonitor {
             applyDelay.onProgress(nowNs);
         }
         if (appliedIndex >= Math.min(applyTargetIndex, commitIndex)) {
+            if (applyDelay.getAgeNs(nowNs) > 0) {
+                applyTimer.accept(applyDelay.getAgeNs(nowNs));
+            }
             applyDelay.onCompleted(nowNs);
             applyTargetIndex = commitIndex;
         }

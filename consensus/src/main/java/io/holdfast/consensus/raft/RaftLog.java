@@ -1,5 +1,6 @@
 package io.holdfast.consensus.raft;
 
+import io.holdfast.consensus.ElectionCause;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
@@ -124,7 +125,8 @@ public final class RaftLog implements ReplicatedLog {
                 limits.getChunkBytes(),
                 durationNs -> timers.replication().accept(durationNs));
         policy = new LeadershipPolicy(new LeadershipInput(replica, leader, snapshots), leader, nowNs);
-        latencyMonitor = new LatencyMonitor(replica, applier, policy, nowNs);
+        latencyMonitor = new LatencyMonitor(
+                replica, applier, policy, durationNs -> timers.apply().accept(durationNs), nowNs);
         follower = new Follower(replica, gate, installer, environment::stopNode);
         election = new Election(replica, gate, leader, policy, environment.getRandom(), nowNs);
         broadcaster = new StatusBroadcaster(replica, gate, election, applier, snapshots, logClock);
@@ -151,6 +153,16 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long getTransferCount(TransferReason reason) {
         return replica.getTransferCount(reason);
+    }
+
+    @Override
+    public long getLeaderChangeCount(ElectionCause cause) {
+        return election.getWonCount(cause);
+    }
+
+    @Override
+    public boolean isWritingSnapshot() {
+        return snapshots.isWritingSnapshot();
     }
 
     @Override

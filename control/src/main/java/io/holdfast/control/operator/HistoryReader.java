@@ -1,17 +1,20 @@
 package io.holdfast.control.operator;
 
+import io.holdfast.admin.FlightLog;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryEvent;
 import io.holdfast.admin.HistoryFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.platform.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -24,7 +27,9 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
     public Supplier<List<HistoryEvent>> requestRecentEvents(History.Topic topic, Duration timeout) {
         List<CompletableFuture<List<DirectBuffer>>> replies = streamNodes()
                 .map(node -> client.requestItems(
-                        node, Requests.createListHistory(topic.getOwnFile(), 0, RECENT_PAGE_BYTES), timeout))
+                        node,
+                        Requests.createListHistory(topic.getOwnFile().getNumber(), 0, RECENT_PAGE_BYTES),
+                        timeout))
                 .toList();
         return () -> replies.stream()
                 .flatMap(reply -> reply.join().stream())
@@ -48,12 +53,22 @@ public record HistoryReader(OperatorClient client, ClusterStatus status) {
         return List.copyOf(events);
     }
 
+    /** Returns the saved samples of the flight recorder of {@code node} from {@code startTime} on, the latest first. */
+    Stream<HistoryEvent> streamFlightSamples(NodeId node, Instant startTime) {
+        return IntStream.range(0, FlightLog.PATHS.size())
+                .mapToObj(index -> (short) (FlightLog.FIRST_TOPIC_NUMBER + index))
+                .flatMap(topicNumber ->
+                        client.streamItems(node, cursor -> Requests.createListHistory(topicNumber, cursor, PAGE_BYTES)))
+                .flatMap(page -> parsePage(page).reversed().stream())
+                .takeWhile(sample -> !sample.time().isBefore(startTime));
+    }
+
     private Stream<HistoryEvent> streamEvents(NodeId node, HistoryFile file) {
-        return client.streamItems(node, cursor -> Requests.createListHistory(file, cursor, PAGE_BYTES))
+        return client.streamItems(node, cursor -> Requests.createListHistory(file.getNumber(), cursor, PAGE_BYTES))
                 .flatMap(page -> parsePage(page).stream());
     }
 
-    private Stream<NodeId> streamNodes() {
+    Stream<NodeId> streamNodes() {
         return status.nodes().stream().filter(node -> node.state() != null).map(NodeStatus::node);
     }
 

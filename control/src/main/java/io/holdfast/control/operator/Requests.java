@@ -1,6 +1,5 @@
 package io.holdfast.control.operator;
 
-import io.holdfast.admin.HistoryFile;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.Generations;
 import io.holdfast.protocol.Messages;
@@ -402,12 +401,12 @@ public final class Requests {
                 .limit());
     }
 
-    static NodeRequest createListHistory(HistoryFile file, long cursor, int maxBytes) {
+    static NodeRequest createListHistory(short topicNumber, long cursor, int maxBytes) {
         return commandId -> encodeMessage((buffer, header) -> new ListHistoryEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .cursor(cursor)
-                .topic(file.getNumber())
+                .topic(topicNumber)
                 .maxBytes(maxBytes)
                 .limit());
     }

@@ -1,6 +1,7 @@
 package io.holdfast.matcher.log;
 
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.ElectionCause;
 import io.holdfast.consensus.LogTimers;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.TransferReason;
@@ -26,7 +27,10 @@ final class LogMetrics {
                         metrics,
                         "replication_seconds",
                         "From the proposal of an entry until a majority has stored it; sampled."),
-                addTimer(metrics, "leader_silence_seconds", "The gap between two messages of the leader.")));
+                addTimer(metrics, "leader_silence_seconds", "The gap between two messages of the leader."),
+                addTimer(metrics, "apply_seconds", "From the commit of an entry until it is applied; sampled.")));
+        samplers.addGauge(
+                "snapshot_writing", "1 while this matcher writes a snapshot.", () -> log.isWritingSnapshot() ? 1 : 0);
         samplers.addGauge("term", "The current term.", log::getTerm);
         samplers.addGauge("commit_index", "The highest entry known to be committed.", log::getCommitIndex);
         samplers.addGauge("applied_index", "The highest entry applied.", log::getAppliedIndex);
@@ -69,6 +73,14 @@ final class LogMetrics {
                     "member_round_trip_microseconds", "The round trip to a matcher.", "member", member.toString());
             samplers.addSampler(
                     () -> gauge.setValue(TimeUnit.NANOSECONDS.toMicros(log.getRoundTripNs(member.index()))));
+        }
+        for (ElectionCause cause : ElectionCause.values()) {
+            Metrics.Counter counter = metrics.addCounter(
+                    "leader_changes",
+                    "Elections that this matcher has won.",
+                    "cause",
+                    cause.name().toLowerCase(Locale.ROOT));
+            samplers.addSampler(() -> counter.add(log.getLeaderChangeCount(cause) - counter.getValue()));
         }
         for (TransferReason reason : TransferReason.values()) {
             Metrics.Counter counter = metrics.addCounter(

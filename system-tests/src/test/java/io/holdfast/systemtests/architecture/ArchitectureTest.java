@@ -88,7 +88,7 @@ class ArchitectureTest {
                 "control: admin config engine platform protocol",
                 "node: admin config consensus control engine fix gateway loadgen marketdata matcher platform protocol",
                 "records: config consensus control engine fix platform protocol",
-                "testbed: config control engine fix gateway loadgen marketdata node platform protocol records"
+                "testbed: admin config control engine fix gateway loadgen marketdata node platform protocol records"
             })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
         checkDependencies(ROOT_PACKAGE, module, allowedModules);

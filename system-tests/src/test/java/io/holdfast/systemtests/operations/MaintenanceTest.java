@@ -26,6 +26,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -183,6 +184,28 @@ class MaintenanceTest {
             }
             traffic.assertUndisturbed(1);
         }
+    }
+
+    @Test
+    void explainsASlowOrderByTheMatchersPause() throws Exception {
+        List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
+        Pattern stall = Pattern.compile("(?s)A request spent [\\d.]+ ms in gateway-.*Likely cause: .*"
+                + "matcher-. +[a-z, ]+ \\w+_loop +([4-9]\\d\\d|\\d{4,})\\.");
+        try (VenueTraffic traffic = new VenueTraffic(cluster)) {
+            matchers.forEach(nodes::pauseNode);
+            Polling.sleepFor(Duration.ofMillis(250));
+            String timeOption = "--at=" + Instant.now();
+            Polling.sleepFor(Duration.ofMillis(250));
+            matchers.forEach(nodes::resumeNode);
+            waitUntil(
+                    "the stall of a matcher's loop",
+                    () -> stall.matcher(
+                                    runInProcess(cluster, "explain", timeOption).output())
+                            .find());
+            assertThat(traffic.load.finish().check().examples()).isEmpty();
+        }
+        assertThat(runInProcess(cluster, "explain", "--at=2020-01-01T00:00:00Z").assertExitCode(0))
+                .contains("No gateway has saved a slow request");
     }
 
     @Test

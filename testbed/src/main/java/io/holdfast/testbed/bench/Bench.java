@@ -16,6 +16,7 @@ import io.holdfast.testbed.ActiveLoad;
 import io.holdfast.testbed.TemporaryCluster;
 import io.holdfast.testbed.chaos.FaultFiles;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -184,9 +185,12 @@ final class Bench implements AutoCloseable {
             load.waitUntilTimed();
             hasRestingOrders |= loadOptions.restingOrderCount() > 0;
             long startTerm = getTerm();
+            Instant startTime = Instant.now();
             Steps recorder = new Steps(getCluster(), load, options.restartsWithoutLoad);
             steps.accept(recorder);
             long endTerm = getTerm();
+            // It locates the timed phase in the nodes' logs and flight records.
+            saveFile(figures, "period.txt", () -> startTime + " " + Instant.now() + "\n");
             LoadResult result = load.finish();
             figures.addVerdict("violations", result.check());
             figures.addDiagnostic("sent_per_s", Math.rint(result.sentRate()));

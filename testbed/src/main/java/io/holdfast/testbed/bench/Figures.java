@@ -27,6 +27,10 @@ final class Figures {
         return group;
     }
 
+    boolean isValid() {
+        return isValid;
+    }
+
     void markInvalid(String reason) {
         isValid = false;
         report.addProblem(prefix, reason);

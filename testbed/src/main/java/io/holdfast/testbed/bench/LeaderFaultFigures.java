@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the figures of a run of {@link LeaderFaultScenarios}. */
 final class LeaderFaultFigures {
-    private static final Target MEDIAN_FAILOVER_MS = Target.atMost(10);
-    private static final Target MAX_FAILOVER_MS = Target.atMost(20);
+    private static final Target MEDIAN_FAILOVER_MS = Target.atMost(20);
+    private static final Target MAX_FAILOVER_MS = Target.atMost(50);
+    private static final Target KILL_ONSET_MS = Target.atMost(8);
+    private static final Target SILENCE_ONSET_MS = Target.atMost(15);
     private static final Target MAX_PARTIAL_FAILURE_MS = Target.atMost(100);
     private static final Target DISTANT_LEADING_MS = Target.atMost(1000);
     private static final long SLOW_LEADER_REPLACEMENT_MS = 300;
@@ -35,9 +37,13 @@ final class LeaderFaultFigures {
 
     void addFigures(Figures figures) {
         List<Impact> faults = allTrials.stream().map(this::getFault).toList();
-        figures.addEachWait(faults);
+        for (int index = 0; index < allTrials.size(); index++) {
+            String name = "fault_" + (index + 1) + "." + faults.get(index).kind();
+            figures.addFigure(name + "_ms", getWholeWaitMs(allTrials.get(index)));
+            figures.addFigure(name + "_first_150_ms", faults.get(index).onsetWaitMs());
+        }
         if (allTrials.stream().allMatch(trial -> trial.fault().isTotalFailure())) {
-            figures.addFigure("first_ms", faults.getFirst().worstWaitMs(), MAX_FAILOVER_MS);
+            figures.addFigure("first_ms", getWholeWaitMs(allTrials.getFirst()), MAX_FAILOVER_MS);
             addWaits(allTrials, MEDIAN_FAILOVER_MS, MAX_FAILOVER_MS, figures);
         }
         for (LeaderFault kind : allTrials.stream().map(Trial::fault).distinct().toList()) {
@@ -75,6 +81,10 @@ final class LeaderFaultFigures {
         List<Trial> trials =
                 allTrials.stream().filter(trial -> trial.fault() == kind).toList();
         addWaits(trials, kind.isTotalFailure() ? MEDIAN_FAILOVER_MS : null, getMaxWaitTarget(kind), figures);
+        figures.addMedian(
+                "first_150_median_ms",
+                trials.stream().map(this::getFault).mapToDouble(Impact::onsetWaitMs),
+                kind == LeaderFault.KILL ? KILL_ONSET_MS : kind.isTotalFailure() ? SILENCE_ONSET_MS : null);
         figures.addMedian("replaced_median_ms", getReplacementTimesMs(trials), null);
         figures.addMaximum("replaced_max_ms", getReplacementTimesMs(trials), getReplacementTarget(kind));
         List<MatchResult> replacements = listReplacements(trials);
@@ -114,8 +124,8 @@ final class LeaderFaultFigures {
     }
 
     private void addWaits(List<Trial> trials, @Nullable Target median, @Nullable Target maximum, Figures figures) {
-        figures.addMedian("median_ms", getWorstWaitsMs(trials, this::getFault), median);
-        figures.addMaximum("max_ms", getWorstWaitsMs(trials, this::getFault), maximum);
+        figures.addMedian("median_ms", trials.stream().mapToDouble(this::getWholeWaitMs), median);
+        figures.addMaximum("max_ms", trials.stream().mapToDouble(this::getWholeWaitMs), maximum);
         figures.addMedian("no_fault_median_ms", getWorstWaitsMs(trials, this::getBaseline), null);
         figures.addMaximum("no_fault_max_ms", getWorstWaitsMs(trials, this::getBaseline), null);
     }
@@ -177,6 +187,11 @@ final class LeaderFaultFigures {
 
     private static DoubleStream getWorstWaitsMs(List<Trial> trials, Function<Trial, Impact> step) {
         return trials.stream().map(step).mapToDouble(Impact::worstWaitMs);
+    }
+
+    /** Returns the worst wait from the fault until the failed matcher can lead again. */
+    private double getWholeWaitMs(Trial trial) {
+        return Math.max(getFault(trial).worstWaitMs(), getRecovery(trial).worstWaitMs());
     }
 
     private Impact getBaseline(Trial trial) {

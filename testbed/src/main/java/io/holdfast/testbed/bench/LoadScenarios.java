@@ -6,6 +6,8 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.report.LatencySummary;
 import io.holdfast.loadgen.report.LatencyWindow;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The scenarios without a fault. */
 final class LoadScenarios {
@@ -33,6 +35,12 @@ final class LoadScenarios {
         figures.addFigure("p50_ms", latency.p50Us() / 1e3);
         figures.addFigure("p99_ms", latency.p99Us() / 1e3, Target.atMost(15));
         figures.addFalseElections(measurement, 0);
+        figures.addFigure(
+                "false_elections_per_minute",
+                60.0
+                        * measurement.failovers().elections().size()
+                        / measurement.result().timedSeconds(),
+                Target.atMost(1));
     }
 
     /** A first cluster warms the brokers' own code up. The second gets the full rate as soon as its sessions are logged on. */
@@ -64,11 +72,28 @@ final class LoadScenarios {
     static void runSoak(Bench bench, Figures figures) {
         Duration maxTime = bench.options.getLoadTime(SOAK_DAYS_PER_CLUSTER * bench.options.dayReportCount);
         long clusterCount = Math.ceilDiv(bench.options.soakTime.toNanos(), Math.max(1, maxTime.toNanos()));
+        List<Measurement> measurements = new ArrayList<>();
         for (long number = 1; number <= clusterCount; number++) {
             bench.removeCluster();
             LoadOptions.Builder plan = bench.planLoad(bench.options.soakTime.dividedBy(clusterCount));
-            measureSteadyLoad(bench, figures.createGroup("cluster_" + number), plan);
+            Figures group = figures.createGroup("cluster_" + number);
+            measurements.add(measureSteadyLoad(bench, group, plan));
+            if (!group.isValid()) {
+                figures.markInvalid("the run on cluster " + number + " is invalid");
+            }
         }
+        List<LatencySummary> latencies =
+                measurements.stream().map(run -> run.result().latency()).toList();
+        figures.addMaximum(
+                "p99_ms", latencies.stream().mapToDouble(latency -> latency.p99Us() / 1e3), Target.atMost(3));
+        figures.addMaximum(
+                "max_ms", latencies.stream().mapToDouble(latency -> latency.maxUs() / 1e3), Target.atMost(20));
+        figures.addFigure(
+                "false_elections",
+                measurements.stream()
+                        .mapToInt(run -> run.failovers().elections().size())
+                        .sum(),
+                Target.atMost(1));
     }
 
     /** Nearly every request brings a ClOrdID, so the load lasts for those that the resting orders don't bring. */
@@ -136,7 +161,7 @@ final class LoadScenarios {
         figures.addFalseElections(measurement, 0);
     }
 
-    private static void measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
+    private static Measurement measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
         HopTimes hopTimes = new HopTimes(
                 bench.getCluster(), bench.getCluster().getNodes().getConfig().listNodes());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.
@@ -151,5 +176,6 @@ final class LoadScenarios {
         figures.addFigure("matchers_cpu_us", cpuNs.getMatcherDeltas().sum() / 1e3 / requestCount);
         hopTimes.addFigures(figures);
         new ResourceUsage(bench.getCluster()).addMemoryFigures(figures, 1);
+        return measurement;
     }
 }

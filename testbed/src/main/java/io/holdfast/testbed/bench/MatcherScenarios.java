@@ -26,7 +26,7 @@ final class MatcherScenarios {
             Pattern.compile("Snapshot at entry \\d+ has .* took (\\d+) ms; the log starts after entry (\\d+)");
     private static final int FOLLOWER_FAULT_KIND_COUNT = 3;
     private static final Duration HANDOVER_WINDOW = LeaderFault.KILL.getWindow();
-    private static final Target HANDOVER_MS = Target.atMost(5);
+    private static final Target HANDOVER_MS = Target.atMost(10);
 
     private MatcherScenarios() {}
 

@@ -30,6 +30,8 @@ final class Steps {
     /** A step's aftermath belongs to it, so the next one starts no earlier. */
     private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
+    private static final Duration ONSET_TIME = Duration.ofMillis(150);
+
     private final TemporaryCluster cluster;
     private final ActiveLoad load;
     private final boolean restartsWithoutLoad;
@@ -43,6 +45,7 @@ final class Steps {
      * What one step cost.
      *
      * @param worstWaitMs over the requests that were in flight at the step's start, or due before it had settled
+     * @param onsetWaitMs over the requests that were due within {@link #ONSET_TIME} of the step's start, or in flight at it
      * @param refusalCount see {@link LatencyWindow#countRefusals}
      */
     record Impact(
@@ -51,6 +54,7 @@ final class Steps {
             Instant endTime,
             double durationS,
             double worstWaitMs,
+            double onsetWaitMs,
             long refusalCount,
             FaultImpact fault) {}
 
@@ -168,6 +172,15 @@ final class Steps {
                 .toList();
     }
 
+    /** A bucket of the timeline counts whole if any of its requests may belong to the onset. */
+    private static long findOnsetWaitUs(FaultImpact fault, LoadResult result) {
+        return result.timeline().stream()
+                .filter(bucket -> bucket.offsetMs() < fault.offsetMs() + ONSET_TIME.toMillis()
+                        && bucket.offsetMs() + TimelineBucket.WIDTH_MS + bucket.maxUs() / 1000 >= fault.offsetMs())
+                .mapToLong(TimelineBucket::maxUs)
+                .reduce(0, Math::max);
+    }
+
     /** The fault's own window is exact but short, so the timeline's whole buckets cover the rest of a long step. */
     private Impact createImpact(Step step, FaultImpact fault, LoadResult result) {
         long endMs = fault.offsetMs() + step.startTime().until(step.endTime()).toMillis();
@@ -188,6 +201,7 @@ final class Steps {
                 step.endTime(),
                 step.actionTime().toNanos() / 1e9,
                 worstWaitUs / 1e3,
+                findOnsetWaitUs(fault, result) / 1e3,
                 refusalCount,
                 fault);
     }
