@@ -76,6 +76,8 @@
       <field name="SecondaryClOrdID" required="N"/>
       <field name="OrderCapacity" required="N"/>
       <field name="OrderRestrictions" required="N"/>
+      <field name="OrderOrigination" required="N"/>
+      <component name="OrderAttributeGrp" required="N"/>
       <component name="Parties" required="N"/>
       <field name="Text" required="N"/>
     </message>
@@ -89,6 +91,8 @@
       <field name="OrderQty" required="N"/>
       <field name="Account" required="N"/>
       <field name="SecondaryClOrdID" required="N"/>
+      <field name="OrderOrigination" required="N"/>
+      <component name="OrderAttributeGrp" required="N"/>
       <component name="Parties" required="N"/>
       <field name="Text" required="N"/>
     </message>
@@ -108,6 +112,8 @@
       <field name="SecondaryClOrdID" required="N"/>
       <field name="OrderCapacity" required="N"/>
       <field name="OrderRestrictions" required="N"/>
+      <field name="OrderOrigination" required="N"/>
+      <component name="OrderAttributeGrp" required="N"/>
       <component name="Parties" required="N"/>
       <field name="Text" required="N"/>
     </message>
@@ -177,6 +183,8 @@
       <field name="SecondaryClOrdID" required="N"/>
       <field name="OrderCapacity" required="N"/>
       <field name="OrderRestrictions" required="N"/>
+      <field name="OrderOrigination" required="N"/>
+      <component name="OrderAttributeGrp" required="N"/>
       <component name="Parties" required="N"/>
       <field name="Commission" required="N"/>
       <field name="CommType" required="N"/>
@@ -280,10 +288,17 @@
         <field name="PartyID" required="N"/>
         <field name="PartyIDSource" required="N"/>
         <field name="PartyRole" required="N"/>
+        <field name="PartyRoleQualifier" required="N"/>
         <group name="NoPartySubIDs" required="N">
           <field name="PartySubID" required="N"/>
           <field name="PartySubIDType" required="N"/>
         </group>
+      </group>
+    </component>
+    <component name="OrderAttributeGrp">
+      <group name="NoOrderAttributes" required="N">
+        <field name="OrderAttributeType" required="N"/>
+        <field name="OrderAttributeValue" required="N"/>
       </group>
     </component>
   </components>
@@ -421,5 +436,10 @@
     <field number="803" name="PartySubIDType" type="INT"/>
     <field number="893" name="LastFragment" type="BOOLEAN"/>
     <field number="912" name="LastRptRequested" type="BOOLEAN"/>
+    <field number="1724" name="OrderOrigination" type="INT"/>
+    <field number="2376" name="PartyRoleQualifier" type="INT"/>
+    <field number="2593" name="NoOrderAttributes" type="NUMINGROUP"/>
+    <field number="2594" name="OrderAttributeType" type="INT"/>
+    <field number="2595" name="OrderAttributeValue" type="STRING"/>
   </fields>
 </fix>

@@ -413,6 +413,8 @@
            description="The session gets every open, close, halt and resumption without a subscription"/>
     <field name="venueWide" id="40" type="Flag" sinceVersion="3"
            description="A drop copy that gets the reports of every firm"/>
+    <field name="mifidFields" id="41" type="Flag" sinceVersion="5"
+           description="The session's reports have the MiFID II fields, which stock dictionaries lack"/>
     <data name="senderCompId" id="13" type="Text"/>
     <data name="targetCompId" id="14" type="Text"/>
     <data name="firm" id="15" type="Text"/>
@@ -1255,6 +1257,7 @@
            description="The reports of the session after this one were sent under the definition"/>
     <field name="endRunIndex" id="11" type="int32" sinceVersion="4"
            description="So were the session's runs from this one on, which may repeat earlier messages"/>
+    <field name="mifidFields" id="12" type="Flag" sinceVersion="5"/>
     <data name="senderCompId" id="6" type="Text"/>
     <data name="targetCompId" id="7" type="Text"/>
     <data name="firm" id="8" type="Text"/>

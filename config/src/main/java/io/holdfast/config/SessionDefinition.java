@@ -26,14 +26,15 @@ public record SessionDefinition(
         SelfTradePolicy selfTradePolicy,
         SessionLimits limits,
         boolean statusMessages,
-        boolean venueWide) {
+        boolean venueWide,
+        boolean mifidFields) {
     /** Upper bound on the length of a CompID, firm or username. */
     public static final int MAX_NAME_LENGTH = 64;
 
     /** Upper bound on an encoded DefineSession. */
     public static final int MAX_ENCODED_LENGTH = 512;
 
-    /** Creates a session that is no venue-wide drop copy. */
+    /** Creates a session that is no venue-wide drop copy, and gets no MiFID II fields. */
     public SessionDefinition(
             String senderCompId,
             String targetCompId,
@@ -62,6 +63,7 @@ public record SessionDefinition(
                 selfTradePolicy,
                 limits,
                 statusMessages,
+                false,
                 false);
     }
 
@@ -106,7 +108,8 @@ public record SessionDefinition(
                         decoder.maxOrderQuantity(),
                         decoder.maxOrderNotional()),
                 decoder.statusMessages() == Flag.TRUE,
-                decoder.venueWide() == Flag.TRUE);
+                decoder.venueWide() == Flag.TRUE,
+                decoder.mifidFields() == Flag.TRUE);
     }
 
     /** Writes a DefineSession with the fingerprint of this row, and returns its length, header included. */
@@ -136,6 +139,7 @@ public record SessionDefinition(
                 .maxOrderQuantity(limits.maxOrderQuantity())
                 .maxOrderNotional(limits.maxOrderNotional())
                 .statusMessages(Messages.toFlag(statusMessages))
+                .mifidFields(Messages.toFlag(mifidFields))
                 .senderCompId(senderCompId)
                 .targetCompId(targetCompId)
                 .firm(firm)
@@ -159,6 +163,7 @@ public record SessionDefinition(
                 selfTradePolicy,
                 limits,
                 statusMessages,
-                venueWide);
+                venueWide,
+                mifidFields);
     }
 }

@@ -127,7 +127,10 @@ final class DefinitionChecker {
                 return DefinitionConflict.IDENTITY_WITH_ORDERS;
             }
         }
-        return changesIdentity && state.sessions.isLoggedOn(sessionId)
+        // A connection keeps the format that it began with, and the audit must know that format.
+        boolean changesFormat = state.version.isAtLeast(ClusterVersion.V5)
+                && (current.mifidFields() == Flag.TRUE) != (session.mifidFields() == Flag.TRUE);
+        return (changesIdentity || changesFormat) && state.sessions.isLoggedOn(sessionId)
                 ? DefinitionConflict.IDENTITY_WHILE_LOGGED_ON
                 : state.dropCopyScopes.findConflict(sessionId, session, firm);
     }

@@ -134,7 +134,7 @@ record AuditRecord(SessionIdentities sessions, DelayIndex delays, int sessionId,
         if (message.isPossResend()) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
-        encoder.writeFields(writer, body, 0, session.fixVersion(), findOriginCompId());
+        encoder.writeFields(writer, body, 0, session.fixVersion(), session.hasMifidFields(), findOriginCompId());
         return formatFields(new String(bytes, 0, writer.finish(), StandardCharsets.ISO_8859_1));
     }
 

@@ -10,7 +10,19 @@ record SessionIdentity(
         String firm,
         FixVersion fixVersion,
         boolean isDropCopy,
-        boolean isVenueWide) {
+        boolean isVenueWide,
+        boolean hasMifidFields) {
+    /** Creates the identity of a session without MiFID II fields. */
+    SessionIdentity(
+            String senderCompId,
+            String targetCompId,
+            String firm,
+            FixVersion fixVersion,
+            boolean isDropCopy,
+            boolean isVenueWide) {
+        this(senderCompId, targetCompId, firm, fixVersion, isDropCopy, isVenueWide, false);
+    }
+
     static SessionIdentity ofDefinition(SessionDefinition session) {
         return new SessionIdentity(
                 session.senderCompId(),
@@ -18,7 +30,8 @@ record SessionIdentity(
                 session.firm(),
                 session.fixVersion(),
                 session.dropCopy(),
-                session.venueWide());
+                session.venueWide(),
+                session.mifidFields());
     }
 
     /** Tells whether this session gets copies of the reports of {@code owner}. */

@@ -101,7 +101,8 @@ record ClusterPlan(
                 selfTradePolicy,
                 limits,
                 /* statusMessages= */ false,
-                /* venueWide= */ dropCopy && index % 3 == 2);
+                /* venueWide= */ dropCopy && index % 3 == 2,
+                /* mifidFields= */ false);
     }
 
     static List<InstrumentDefinition> createInstruments(int count) {

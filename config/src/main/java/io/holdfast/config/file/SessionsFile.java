@@ -25,6 +25,7 @@ public final class SessionsFile {
                     "cancel_on_disconnect",
                     "reset_at_end_of_day",
                     "status_messages",
+                    "mifid_fields",
                     "self_trade_prevention",
                     "max_orders_per_second",
                     "max_cancels_per_second",
@@ -112,6 +113,7 @@ public final class SessionsFile {
         CsvFormat.putOptional(row, "cancel_on_disconnect", session.cancelOnDisconnect(), false);
         CsvFormat.putOptional(row, "reset_at_end_of_day", session.resetAtEndOfDay(), false);
         CsvFormat.putOptional(row, "status_messages", session.statusMessages(), false);
+        CsvFormat.putOptional(row, "mifid_fields", session.mifidFields(), false);
         CsvFormat.putOptional(
                 row, "self_trade_prevention", findKey(SELF_TRADE_POLICIES, session.selfTradePolicy()), "none");
         CsvFormat.putOptional(row, "max_orders_per_second", limits.maxOrdersPerSecond(), 0);
@@ -136,13 +138,19 @@ public final class SessionsFile {
 
     private static SessionDefinition parseSession(Fields row) {
         DropCopyScope dropCopy = row.getChoice("drop_copy", DROP_COPY_SCOPES, DropCopyScope.NONE);
+        FixVersion fixVersion = row.getChoice("begin_string", FIX_VERSIONS, FixVersion.FIX_4_4);
+        boolean mifidFields = row.getBoolean("mifid_fields", false);
+        if (mifidFields && fixVersion == FixVersion.FIX_4_2) {
+            throw row.createError(
+                    "mifid_fields", "mifid_fields is true; expected false for FIX.4.2, which has no Parties");
+        }
         return new SessionDefinition(
                 row.getName("sender_comp_id", MAX_NAME_LENGTH),
                 row.getName("target_comp_id", MAX_NAME_LENGTH),
                 row.getName("firm", MAX_NAME_LENGTH),
                 row.getName("username", MAX_NAME_LENGTH),
                 parsePasswordHash(row),
-                row.getChoice("begin_string", FIX_VERSIONS, FixVersion.FIX_4_4),
+                fixVersion,
                 row.getBoolean("enabled", true),
                 dropCopy != DropCopyScope.NONE,
                 row.getBoolean("cancel_on_disconnect", false),
@@ -155,7 +163,8 @@ public final class SessionsFile {
                         row.getLong("max_order_quantity", 0, MAX_LIMIT, 0),
                         row.getLong("max_order_notional", 0, MAX_LIMIT, 0)),
                 row.getBoolean("status_messages", false),
-                dropCopy == DropCopyScope.VENUE);
+                dropCopy == DropCopyScope.VENUE,
+                mifidFields);
     }
 
     static PasswordHash parsePasswordHash(Fields row) {

@@ -146,7 +146,8 @@ public record RowChange(
             case FIRM_WITH_ORDERS -> "firm cannot change while it has open orders";
             case DROP_COPY_WITH_ORDERS -> "drop_copy cannot become true while it has open orders";
             case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";
-            case IDENTITY_WHILE_LOGGED_ON -> "begin_string and target_comp_id cannot change while it is logged on";
+            case IDENTITY_WHILE_LOGGED_ON ->
+                "begin_string, target_comp_id and mifid_fields cannot change while it is logged on";
             case FIRM_LETTER_CASE -> "firm differs only in letter case from that of a committed session";
             case SCOPE_WITH_COPIES ->
                 "it holds copies of reports outside its new scope; first discard them by setting drop_copy to false";

@@ -53,12 +53,14 @@ public final class ArchivedSessions {
                 .venueWide(Messages.toFlag(definition.venueWide() == Flag.TRUE))
                 .timeNs(timeNs)
                 .numberedReportIndex(numberedReportIndex)
-                .endRunIndex((int) endRunIndex);
+                .endRunIndex((int) endRunIndex)
+                .mifidFields(Messages.toFlag(definition.mifidFields() == Flag.TRUE));
         encoder.limit(encoder.offset()
                 + version.pinLayout(
                         item,
                         Messages.LENGTH_PREFIX_SIZE,
                         ArchivedSessionEncoder.timeNsEncodingOffset(),
+                        ArchivedSessionEncoder.mifidFieldsEncodingOffset(),
                         ArchivedSessionEncoder.BLOCK_LENGTH));
         int itemLength = encoder.senderCompId(definition.senderCompId())
                 .targetCompId(definition.targetCompId())

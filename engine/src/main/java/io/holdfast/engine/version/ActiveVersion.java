@@ -35,6 +35,21 @@ public final class ActiveVersion {
         return blockLength;
     }
 
+    /** Like the other {@code pinLayout}, for a message to which version 5 has added fields. */
+    public int pinLayout(
+            MutableDirectBuffer message,
+            int offset,
+            int version3BlockLength,
+            int version4BlockLength,
+            int version5BlockLength) {
+        if (!isAtLeast(ClusterVersion.V5)) {
+            return pinLayout(message, offset, version3BlockLength, version4BlockLength);
+        }
+        message.putChar(offset + MessageHeaderEncoder.versionEncodingOffset(), (char) ClusterVersion.V5);
+        message.putChar(offset + MessageHeaderEncoder.blockLengthEncodingOffset(), (char) version5BlockLength);
+        return version5BlockLength;
+    }
+
     public void raiseVersion(int version) {
         table.raiseValue(0, 0, version);
     }

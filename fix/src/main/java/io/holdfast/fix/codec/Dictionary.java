@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable lookup tables built from {@code dictionary.properties}. */
 final class Dictionary {
-    /** The highest tag of FIX 5.0 SP2. Tables that are indexed by tag end here. */
-    static final int MAX_TAG = 1617;
+    /** Tables that are indexed by tag end here. */
+    static final int MAX_TAG = MifidFields.ORDER_ATTRIBUTE_VALUE;
 
     static final int FIRST_USER_DEFINED_TAG = 5000;
     static final Dictionary INSTANCE =
@@ -26,6 +26,9 @@ final class Dictionary {
 
     /** Also the limit for FIX 4.2 sessions, which need tags of FIX 4.4 such as Password(554). */
     private static final int MAX_FIX_4_4_TAG = 956;
+
+    private static final int MAX_FIX_5_0_TAG = 1617;
+    private static final String MIFID_KEY_SUFFIX = ".MIFID";
 
     /** The parts of a message, in wire order. */
     enum Section {
@@ -58,6 +61,7 @@ final class Dictionary {
     private final Int2ObjectHashMap<Layout> layoutsByMsgType = new Int2ObjectHashMap<>();
     private final Map<FixVersion, BitSet> msgTypesByVersion = new EnumMap<>(FixVersion.class);
     private final Map<FixVersion, @Nullable Enumeration[]> enumerationsByVersion = new EnumMap<>(FixVersion.class);
+    private final Int2ObjectHashMap<Enumeration> mifidValuesByTag = new Int2ObjectHashMap<>();
     private final Layout headerLayout;
 
     private Dictionary(Properties properties, Properties enumerations) {
@@ -72,10 +76,16 @@ final class Dictionary {
         for (FixVersion version : msgTypesByVersion.keySet()) {
             enumerationsByVersion.put(version, createEnumerations(enumerations, version));
         }
+        for (String key : enumerations.stringPropertyNames()) {
+            if (key.endsWith(MIFID_KEY_SUFFIX)) {
+                int tag = Integer.parseInt(key.replace(MIFID_KEY_SUFFIX, ""));
+                mifidValuesByTag.put(tag, new Enumeration(getType(tag), splitList(enumerations.getProperty(key))));
+            }
+        }
     }
 
     static int getMaxTag(FixVersion version) {
-        return version == FixVersion.FIX_5_0_SP2 ? MAX_TAG : MAX_FIX_4_4_TAG;
+        return version == FixVersion.FIX_5_0_SP2 ? MAX_FIX_5_0_TAG : MAX_FIX_4_4_TAG;
     }
 
     static boolean isStandardTag(int tag) {
@@ -115,6 +125,12 @@ final class Dictionary {
     @Nullable
     Enumeration[] getEnumerations(FixVersion version) {
         return Objects.requireNonNull(enumerationsByVersion.get(version));
+    }
+
+    /** Returns the values that the {@link MifidFields} add to an older field, or null. */
+    @Nullable
+    Enumeration getMifidValues(int tag) {
+        return mifidValuesByTag.get(tag);
     }
 
     private @Nullable Enumeration[] createEnumerations(Properties properties, FixVersion version) {

@@ -20,6 +20,7 @@ public final class FixValidator {
     private long lastEntryNumber;
     private @Nullable Enumeration[] enumerationsByTag = {};
     private int maxTag;
+    private boolean acceptsMifidFields;
     private boolean acceptsUserDefinedTags;
     private int nextField;
     private int refTag;
@@ -64,6 +65,7 @@ public final class FixValidator {
             return rejectTag(Tags.MSG_TYPE, SessionRejectReason.INVALID_MSG_TYPE);
         }
         maxTag = Dictionary.getMaxTag(version);
+        acceptsMifidFields = version != FixVersion.FIX_4_2;
         enumerationsByTag = dictionary.getEnumerations(version);
         acceptsUserDefinedTags = msgType == MsgTypes.LOGON || !MsgTypes.isSessionMessage(msgType);
         // Later versions have SecurityListRequest in its place.
@@ -85,7 +87,7 @@ public final class FixValidator {
         while (nextField < message.getFieldLimit()) {
             int tag = message.getTagAt(nextField);
             if (!isIgnoredTag(tag)) {
-                boolean isDefined = tag > 0 && tag <= maxTag;
+                boolean isDefined = isDefinedTag(tag);
                 Section section = isDefined ? layout.sectionsByTag[tag] : null;
                 if (section == null) {
                     return checksBody ? rejectUnexpectedTag(tag, isDefined) : null;
@@ -121,7 +123,9 @@ public final class FixValidator {
             return rejectTag(tag, SessionRejectReason.INCORRECT_DATA_FORMAT);
         }
         Enumeration enumeration = enumerationsByTag[tag];
-        if (enumeration != null && !message.hasDefinedValueAt(field, enumeration)) {
+        if (enumeration != null
+                && !message.hasDefinedValueAt(field, enumeration)
+                && !(acceptsMifidFields && MifidFields.hasMifidValueAt(message, field))) {
             return rejectTag(tag, SessionRejectReason.VALUE_IS_INCORRECT);
         }
         Group group = dictionary.getGroup(tag);
@@ -162,8 +166,11 @@ public final class FixValidator {
     }
 
     private boolean isInGroup(int tag, Group group) {
-        return isIgnoredTag(tag)
-                || (tag > 0 && tag <= maxTag && group.memberTags().get(tag));
+        return isIgnoredTag(tag) || (isDefinedTag(tag) && group.memberTags().get(tag));
+    }
+
+    private boolean isDefinedTag(int tag) {
+        return (tag > 0 && tag <= maxTag) || (acceptsMifidFields && MifidFields.isMifidTag(tag));
     }
 
     private boolean isIgnoredTag(int tag) {

@@ -4,11 +4,13 @@ import static io.holdfast.protocol.AttributeFormat.ENTRY_HEADER_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.fix.codec.RoutingTags;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
@@ -23,14 +25,32 @@ public final class Attributes {
     /** A field of this length fills the value of one group entry. */
     private static final int MAX_FIELD_LENGTH = AttributeFormat.MAX_VALUE_LENGTH - ENTRY_HEADER_LENGTH;
 
+    private static final Group PARTIES = new Group(
+            Tags.NO_PARTY_IDS,
+            Tags.PARTY_ID,
+            List.of(
+                    tag -> tag == Tags.PARTY_ID_SOURCE,
+                    tag -> tag == Tags.PARTY_ROLE,
+                    tag -> tag == MifidFields.PARTY_ROLE_QUALIFIER,
+                    tag -> tag == Tags.NO_PARTY_SUB_IDS || tag == Tags.PARTY_SUB_ID || tag == Tags.PARTY_SUB_ID_TYPE));
+    private static final Group ORDER_ATTRIBUTES = new Group(
+            MifidFields.NO_ORDER_ATTRIBUTES,
+            MifidFields.ORDER_ATTRIBUTE_TYPE,
+            List.of(tag -> tag == MifidFields.ORDER_ATTRIBUTE_VALUE));
+
+    /** A repeating group, whose {@code memberSelectors} are in the standard's order. */
+    private record Group(int countTag, int delimiterTag, List<IntPredicate> memberSelectors) {}
+
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Messages.MAX_ATTRIBUTES_LENGTH]);
     private final IntArrayList addedTags = new IntArrayList();
     private int length;
     private int routingLength;
     private int lengthLimit;
 
-    /** The entry of Parties that takes the next member. */
+    /** The entry of the current group that takes its next member. */
     private int groupOffset;
+
+    private int groupTag;
 
     private int omittedTag;
     private int repeatedTag;
@@ -50,7 +70,7 @@ public final class Attributes {
         return length;
     }
 
-    /** Appends Parties and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
+    /** Appends Parties, OrderAttributes and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
     void addRegulatoryFields(FixMessage message, BitSet keptTags) {
         lengthLimit = Math.min(
                 routingLength + AttributeFormat.MAX_REGULATORY_LENGTH,
@@ -71,7 +91,10 @@ public final class Attributes {
             }
         }
         if (message.hasField(Tags.NO_PARTY_IDS)) {
-            addParties(message);
+            addGroup(message, PARTIES);
+        }
+        if (message.hasField(MifidFields.NO_ORDER_ATTRIBUTES)) {
+            addGroup(message, ORDER_ATTRIBUTES);
         }
         lengthLimit = Messages.MAX_ATTRIBUTES_LENGTH;
         if (omittedTag != Tags.NONE) {
@@ -125,42 +148,38 @@ public final class Attributes {
     }
 
     /** Stock engines expect the members of a group in the standard's order, which a request need not have. */
-    private void addParties(FixMessage message) {
-        int lastPartyEnd = length;
-        int lastPartyGroupOffset = length;
+    private void addGroup(FixMessage message, Group group) {
+        int lastItemEnd = length;
+        int lastItemGroupOffset = length;
+        groupTag = group.countTag();
         boolean isComplete = startGroupEntry();
         for (int field = FixMessage.FIRST_FIELD_INDEX; isComplete && field < message.getFieldLimit(); field++) {
-            if (message.getTagAt(field) == Tags.PARTY_ID) {
-                isComplete = addMember(message, field)
-                        && addMembers(message, field, tag -> tag == Tags.PARTY_ID_SOURCE)
-                        && addMembers(message, field, tag -> tag == Tags.PARTY_ROLE)
-                        && addMembers(
-                                message,
-                                field,
-                                tag -> tag == Tags.NO_PARTY_SUB_IDS
-                                        || tag == Tags.PARTY_SUB_ID
-                                        || tag == Tags.PARTY_SUB_ID_TYPE);
-                lastPartyEnd = isComplete ? length : lastPartyEnd;
-                lastPartyGroupOffset = isComplete ? groupOffset : lastPartyGroupOffset;
+            if (message.getTagAt(field) == group.delimiterTag()) {
+                isComplete = addMember(message, field) && addMembers(message, field, group);
+                lastItemEnd = isComplete ? length : lastItemEnd;
+                lastItemGroupOffset = isComplete ? groupOffset : lastItemGroupOffset;
             }
         }
-        length = lastPartyEnd;
-        groupOffset = lastPartyGroupOffset;
+        length = lastItemEnd;
+        groupOffset = lastItemGroupOffset;
         if (length > groupOffset) {
             writeGroupLength();
         }
         if (!isComplete) {
-            omittedTag = Tags.NO_PARTY_IDS;
+            omittedTag = groupTag;
         }
     }
 
-    /** Adds the selected members of the party that starts at {@code partyField}, and tells whether they fit. */
-    private boolean addMembers(FixMessage message, int partyField, IntPredicate isSelected) {
-        for (int field = partyField + 1;
-                field < message.getFieldLimit() && message.getTagAt(field) != Tags.PARTY_ID;
-                field++) {
-            if (isSelected.test(message.getTagAt(field)) && !addMember(message, field)) {
-                return false;
+    /** Adds the members that follow the delimiter at {@code firstField}, and tells whether they fit. */
+    private boolean addMembers(FixMessage message, int firstField, Group group) {
+        for (int index = 0; index < group.memberSelectors().size(); index++) {
+            IntPredicate isSelected = group.memberSelectors().get(index);
+            for (int field = firstField + 1;
+                    field < message.getFieldLimit() && message.getTagAt(field) != group.delimiterTag();
+                    field++) {
+                if (isSelected.test(message.getTagAt(field)) && !addMember(message, field)) {
+                    return false;
+                }
             }
         }
         return true;
@@ -177,7 +196,7 @@ public final class Attributes {
 
     private boolean startGroupEntry() {
         groupOffset = length;
-        return addEntry(Tags.NO_PARTY_IDS, 0);
+        return addEntry(groupTag, 0);
     }
 
     private void writeGroupLength() {

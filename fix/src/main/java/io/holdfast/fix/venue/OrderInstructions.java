@@ -22,7 +22,7 @@ final class OrderInstructions {
     /** Who is behind the order, and other facts for regulators. */
     private static final int[] PARTY_TAGS = {
         47, 76, 109, 204, 377, 447, 448, 452, 453, 480, 481, 523, 528, 529, 581, 582, 660, 768, 769, 770, 771, 802, 803,
-        1028, 1029, 1030, 1031, 1032, 1033, 1034, 1035, 1091
+        1028, 1029, 1030, 1031, 1032, 1033, 1034, 1035, 1091, 1724, 2376, 2593, 2594, 2595
     };
 
     /** Commission, allocation and booking, all of which follow the trade. */

@@ -2,6 +2,7 @@ package io.holdfast.fix.venue;
 
 import io.holdfast.fix.codec.FixValidator;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
@@ -27,9 +28,14 @@ public final class RegulatoryFieldWriter {
     private final StoredText partyId = new StoredText();
     private final byte[] scratch = new byte[Messages.MAX_ATTRIBUTES_LENGTH];
     private final StoredAttributes attributes;
+    private boolean writesMifidFields;
 
     RegulatoryFieldWriter(StoredAttributes attributes) {
         this.attributes = attributes;
+    }
+
+    void setWritesMifidFields(boolean writesMifidFields) {
+        this.writesMifidFields = writesMifidFields;
     }
 
     /** A standard field must follow, because an engine would take a user-defined one for a member of Parties. */
@@ -48,6 +54,12 @@ public final class RegulatoryFieldWriter {
             translateParty(writer, CLIENT, Tags.CLIENT_ID);
         } else {
             translateCapacity(writer, Tags.RULE_80A, Tags.ORDER_CAPACITY);
+            if (writesMifidFields && attributes.moveToEntry(MifidFields.ORDER_ORIGINATION)) {
+                writeEntry(writer, attributes, version);
+            }
+            if (writesMifidFields && attributes.moveToEntry(MifidFields.NO_ORDER_ATTRIBUTES)) {
+                writeGroup(writer, version);
+            }
             writeParties(writer, version);
         }
     }
@@ -79,8 +91,8 @@ public final class RegulatoryFieldWriter {
         List<String> fields = new ArrayList<>();
         attributes.moveToEntry(AttributeFormat.SEPARATOR_TAG);
         while (attributes.moveToNextEntry()) {
-            if (attributes.getTag() == Tags.NO_PARTY_IDS) {
-                fields.add(Tags.NO_PARTY_IDS + "=" + countParties());
+            if (attributes.getTag() == Tags.NO_PARTY_IDS || attributes.getTag() == MifidFields.NO_ORDER_ATTRIBUTES) {
+                fields.add(attributes.getTag() + "=" + countGroupItems());
                 for (members.rewindCursor(); members.moveToNextEntry(); ) {
                     fields.add(members.getTag() + "=" + members.value.getString());
                 }
@@ -95,13 +107,11 @@ public final class RegulatoryFieldWriter {
 
     private void writeParties(FixWriter writer, FixVersion version) {
         if (attributes.moveToEntry(Tags.NO_PARTY_IDS)) {
-            writePartyCount(writer, countParties());
-            for (members.rewindCursor(); members.moveToNextEntry(); ) {
-                writeEntry(writer, members, version);
-            }
+            writeGroup(writer, version);
         } else {
-            writePartyCount(
+            writeCount(
                     writer,
+                    Tags.NO_PARTY_IDS,
                     (attributes.moveToEntry(Tags.EXEC_BROKER) ? 1 : 0)
                             + (attributes.moveToEntry(Tags.CLIENT_ID) ? 1 : 0));
             writeAsParty(writer, Tags.EXEC_BROKER, EXECUTING_FIRM);
@@ -109,19 +119,27 @@ public final class RegulatoryFieldWriter {
         }
     }
 
-    /** Wraps {@link #members} around the current entry. */
-    private int countParties() {
-        int partyCount = 0;
-        members.wrapGroup(attributes);
+    private void writeGroup(FixWriter writer, FixVersion version) {
+        writeCount(writer, attributes.getTag(), countGroupItems());
         for (members.rewindCursor(); members.moveToNextEntry(); ) {
-            partyCount += members.getTag() == Tags.PARTY_ID ? 1 : 0;
+            writeEntry(writer, members, version);
         }
-        return partyCount;
     }
 
-    private static void writePartyCount(FixWriter writer, int partyCount) {
-        if (partyCount != 0) {
-            writer.putLong(Tags.NO_PARTY_IDS, partyCount);
+    /** Wraps {@link #members} around the current entry. */
+    private int countGroupItems() {
+        int delimiterTag = attributes.getTag() == Tags.NO_PARTY_IDS ? Tags.PARTY_ID : MifidFields.ORDER_ATTRIBUTE_TYPE;
+        int itemCount = 0;
+        members.wrapGroup(attributes);
+        for (members.rewindCursor(); members.moveToNextEntry(); ) {
+            itemCount += members.getTag() == delimiterTag ? 1 : 0;
+        }
+        return itemCount;
+    }
+
+    private static void writeCount(FixWriter writer, int countTag, int itemCount) {
+        if (itemCount != 0) {
+            writer.putLong(countTag, itemCount);
         }
     }
 
@@ -165,7 +183,9 @@ public final class RegulatoryFieldWriter {
             // A stock dictionary compares an enumerated number as text.
             entries.value.skipLeadingZeros();
         }
-        if (entries.value.isListedValue(tag, version, scratch)) {
+        boolean isStockValue = !MifidFields.isMifidTag(tag) && entries.value.isListedValue(tag, version, scratch);
+        if (isStockValue
+                || (writesMifidFields && (MifidFields.isMifidTag(tag) || entries.value.isMifidValue(tag, scratch)))) {
             entries.value.writeOptional(writer, tag);
         }
     }

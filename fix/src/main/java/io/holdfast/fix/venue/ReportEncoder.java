@@ -1,6 +1,7 @@
 package io.holdfast.fix.venue;
 
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.Messages;
@@ -53,11 +54,18 @@ public final class ReportEncoder {
     /**
      * Writes the last header fields and the body of the message type that {@link #getMsgType} returns.
      *
+     * @param hasMifidFields the recipient accepts the {@link MifidFields}
      * @param originCompId null, or for a drop copy the session that owns the order. It goes in OnBehalfOfCompID(115),
      *     instead of the order's routing fields, which would make a hub deliver the copy to the order's sender.
      */
     public void writeFields(
-            FixWriter writer, DirectBuffer buffer, int offset, FixVersion version, @Nullable String originCompId) {
+            FixWriter writer,
+            DirectBuffer buffer,
+            int offset,
+            FixVersion version,
+            boolean hasMifidFields,
+            @Nullable String originCompId) {
+        regulatoryFields.setWritesMifidFields(hasMifidFields);
         int templateId = wrapMessage(buffer, offset);
         attributes.wrapField(buffer, wrapTexts(buffer, templateId), header.version());
         if (originCompId == null) {

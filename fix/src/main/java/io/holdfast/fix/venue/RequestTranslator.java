@@ -1,6 +1,7 @@
 package io.holdfast.fix.venue;
 
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
@@ -58,6 +59,7 @@ public final class RequestTranslator {
     public RequestTranslator(IntSupplier clusterVersion, List<Integer> configuredTags) {
         this.clusterVersion = clusterVersion;
         RegulatoryTags.DEFAULT_TAGS.forEach(regulatoryTags::set);
+        regulatoryTags.set(MifidFields.ORDER_ORIGINATION);
         configuredTags.forEach(regulatoryTags::set);
     }
 
@@ -101,6 +103,9 @@ public final class RequestTranslator {
         RequestType requestType = getRequestType(message.getMsgType());
         rejectReason = SessionRejectReason.VALUE_IS_INCORRECT;
         refTag = findUnrepresentableTag(message, requestType);
+        if (refTag == Tags.NONE && !storesMifidFields()) {
+            refTag = MifidFields.findFirstTag(message);
+        }
         if (refTag == Tags.NONE) {
             refTag = encodeAttributes(message, requestType);
         }
@@ -195,6 +200,11 @@ public final class RequestTranslator {
         }
         Reason fault = checkInstructions(message, !isReplace && timeInForce == TimeInForce.FILL_OR_KILL);
         return fault == Reason.NONE && orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : fault;
+    }
+
+    /** A gateway of release 0.3.0 would send them to every recipient. */
+    private boolean storesMifidFields() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V5;
     }
 
     /** The export of release 0.3.0 would list them as regulatory fields. */

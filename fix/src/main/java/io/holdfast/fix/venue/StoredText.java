@@ -2,6 +2,7 @@ package io.holdfast.fix.venue;
 
 import io.holdfast.fix.codec.FixValidator;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.protocol.sbe.FixVersion;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
@@ -47,6 +48,11 @@ final class StoredText {
     boolean isListedValue(int tag, FixVersion version, byte[] scratch) {
         buffer.getBytes(offset, scratch, 0, length);
         return FixValidator.isListedValue(tag, version, scratch, length);
+    }
+
+    boolean isMifidValue(int tag, byte[] scratch) {
+        buffer.getBytes(offset, scratch, 0, length);
+        return MifidFields.isMifidValue(tag, scratch, length);
     }
 
     String getString() {

@@ -32,7 +32,7 @@ final class QuickFixOracle {
         SessionHeader header = new SessionHeader(version, "VENUE", "F001S01");
         writer.begin(
                 output, 0, header, encoder.getMsgType(stored, 0, version), 2, encoder.getTransactTimeNs(stored, 0));
-        encoder.writeFields(writer, stored, 0, version, originCompId.isEmpty() ? null : originCompId);
+        encoder.writeFields(writer, stored, 0, version, false, originCompId.isEmpty() ? null : originCompId);
         int length = writer.finish();
         String text = Frames.toText(output, 0, length);
         try {

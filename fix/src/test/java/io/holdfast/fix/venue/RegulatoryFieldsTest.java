@@ -2,7 +2,12 @@ package io.holdfast.fix.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.FixValidator;
+import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Frames;
+import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionHeader;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.StandardDictionary;
 import io.holdfast.fix.codec.StandardDictionary.Occurrence;
@@ -14,6 +19,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -130,6 +136,52 @@ class RegulatoryFieldsTest {
         assertThat(translate("D", Frames.ORDER + "5001=A|5001=B|")).isEqualTo(RequestTranslator.REJECTED);
         assertThat(translator.getRejectReason()).isEqualTo(SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE);
         assertThat(translator.getRefTag()).isEqualTo(5001);
+    }
+
+    @Test
+    void mifidFieldsAreStoredAndReachOnlyARecipientThatAcceptsThem() {
+        String parties = "453=2|448=5493001KJTIIGC8Y1R12|447=N|452=3|448=1234|447=P|452=122|2376=22|802=1|523=A|";
+        String mifidFields = "1724=5|2593=2|2594=2|2595=Y|2594=4|2595=Y|";
+        FixMessage order = Frames.parseMessage(
+                "D", Frames.ORDER + parties.replace("452=122|2376=22", "2376=022|452=122") + mifidFields);
+
+        assertThat(new FixValidator().validate(order, FixVersion.FIX_4_4)).isNull();
+        assertThat(new FixValidator().validate(order, FixVersion.FIX_5_0_SP2)).isNull();
+        assertThat(new FixValidator().validate(order, FixVersion.FIX_4_2)).isNotNull();
+        assertThat(echoFields(parties + mifidFields, FixVersion.FIX_5_0_SP2))
+                .contains("|453=2|448=5493001KJTIIGC8Y1R12|452=3|448=1234|802=1|523=A|60=");
+        assertThat(echoFields(parties + mifidFields, FixVersion.FIX_4_2)).contains("|109=5493001KJTIIGC8Y1R12|60=");
+        assertThat(String.join("|", listStoredFields()) + "|")
+                .isEqualTo("1724=5|" + parties + mifidFields.replace("1724=5|", ""));
+
+        translator.translate(order, 1, 1, Reason.NONE, request, 0);
+        assertThat(StoredMessages.decodeRequest(request).refusal()).isEqualTo(Reason.NONE);
+        FixWriter writer = new FixWriter();
+        UnsafeBuffer output = new UnsafeBuffer(new byte[FixWriter.MAX_ENCODED_LENGTH]);
+        writer.begin(output, 0, new SessionHeader(FixVersion.FIX_4_4, "V", "B"), MsgTypes.EXECUTION_REPORT, 2, 0);
+        new ReportEncoder()
+                .writeFields(writer, StoredMessages.createRefusal(request), 0, FixVersion.FIX_4_4, true, null);
+        assertThat(Frames.toText(output, 0, writer.finish())).contains("|" + mifidFields + parties + "60=");
+    }
+
+    @Test
+    void mifidFieldsAreRejectedBeforeClusterVersion5() {
+        translator = new RequestTranslator(() -> ClusterVersion.V4, List.of());
+
+        Map.of("453=1|448=1|447=P|", 447, "453=1|448=1|452=122|", 452, "1724=5|", 1724, "2593=1|2594=2|", 2593)
+                .forEach((fields, tag) -> {
+                    assertThat(translate("D", Frames.ORDER + fields)).isEqualTo(RequestTranslator.REJECTED);
+                    assertThat(translator.getRefTag()).isEqualTo(tag);
+                });
+        assertThat(translate("D", Frames.ORDER + PARTIES)).isPositive();
+    }
+
+    @Test
+    void hiddenOrderAttributeIsRejected() {
+        FixMessage order = Frames.parseMessage("D", Frames.ORDER + "2593=1|2594=9|2595=Y|");
+
+        assertThat(new FixValidator().validate(order, FixVersion.FIX_4_4))
+                .isEqualTo(SessionRejectReason.VALUE_IS_INCORRECT);
     }
 
     private List<String> listStoredFields() {

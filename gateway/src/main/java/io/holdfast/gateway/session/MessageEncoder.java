@@ -24,6 +24,7 @@ final class MessageEncoder {
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final int sessionId;
     private final SessionIdentity identity;
+    private final boolean hasMifidFields;
     private final ReportDecoder report = new ReportDecoder();
 
     MessageEncoder(
@@ -39,6 +40,9 @@ final class MessageEncoder {
         this.directory = directory;
         this.sessionId = sessionId;
         this.identity = identity;
+        hasMifidFields = Objects.requireNonNull(directory.findEntry(sessionId))
+                .getDefinition()
+                .mifidFields();
     }
 
     FixWriter beginMessage(ByteQueue queue, int msgType, long seqNum) {
@@ -83,7 +87,7 @@ final class MessageEncoder {
                 : Objects.requireNonNull(directory.findEntry(ownerId))
                         .getDefinition()
                         .senderCompId();
-        reportEncoder.writeFields(writer, buffer, offset, identity.getVersion(), originCompId);
+        reportEncoder.writeFields(writer, buffer, offset, identity.getVersion(), hasMifidFields, originCompId);
         finishMessage(queue);
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.loadgen.broker;
 
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MifidFields;
 import io.holdfast.fix.codec.Tags;
 
 /** Writes and recognizes the numbered sets of regulatory fields: SecondaryClOrdID, OrderCapacity and Parties. */
@@ -13,25 +14,43 @@ final class FieldSets {
     private static final long FIRST_PARTY_ID = 529_900_000_000_000_000L;
     private static final String CAPACITIES = "AP";
     private static final char PROPRIETARY_SOURCE = 'D';
-    private static final char CLIENT_ROLE = '3';
+    private static final int CLIENT_ROLE = 3;
 
     private static final int MAX_PARTY_COUNT = 12;
     private static final String FURTHER_PARTY_ID = "P".repeat(74);
 
-    private final boolean isLong;
+    private static final char SHORT_CODE_SOURCE = 'P';
+    private static final int INVESTMENT_DECISION_MAKER_ROLE = 122;
+    private static final int FIRST_ROLE_QUALIFIER = 22;
+    private static final int DIRECT_ELECTRONIC_ACCESS = 5;
+    private static final int LIQUIDITY_PROVISION = 2;
 
-    FieldSets(boolean isLong) {
+    private final boolean isLong;
+    private final boolean hasMifidFields;
+
+    /** With {@code hasMifidFields}, which every recipient must accept, the sets have the {@link MifidFields} too. */
+    FieldSets(boolean isLong, boolean hasMifidFields) {
         this.isLong = isLong;
+        this.hasMifidFields = hasMifidFields;
     }
 
     void putFields(FixWriter writer, byte number) {
         if (number != 0) {
             writer.putLong(Tags.SECONDARY_CL_ORD_ID, FIRST_SECONDARY_CL_ORD_ID + number);
             writer.putChar(Tags.ORDER_CAPACITY, getCapacity(number));
+            if (hasMifidFields) {
+                writer.putLong(MifidFields.ORDER_ORIGINATION, DIRECT_ELECTRONIC_ACCESS);
+                writer.putLong(MifidFields.NO_ORDER_ATTRIBUTES, 1);
+                writer.putLong(MifidFields.ORDER_ATTRIBUTE_TYPE, LIQUIDITY_PROVISION);
+                writer.putFlag(MifidFields.ORDER_ATTRIBUTE_VALUE, number % 2 == 0);
+            }
             writer.putLong(Tags.NO_PARTY_IDS, countParties(number));
             writer.putLong(Tags.PARTY_ID, FIRST_PARTY_ID + number);
-            writer.putChar(Tags.PARTY_ID_SOURCE, PROPRIETARY_SOURCE);
-            writer.putChar(Tags.PARTY_ROLE, CLIENT_ROLE);
+            writer.putChar(Tags.PARTY_ID_SOURCE, getPartyIdSource());
+            writer.putLong(Tags.PARTY_ROLE, getPartyRole());
+            if (hasMifidFields) {
+                writer.putLong(MifidFields.PARTY_ROLE_QUALIFIER, getRoleQualifier(number));
+            }
             for (int index = 1; index < countParties(number); index++) {
                 writer.putText(Tags.PARTY_ID, FURTHER_PARTY_ID);
             }
@@ -50,9 +69,30 @@ final class FieldSets {
                 && message.getLong(Tags.SECONDARY_CL_ORD_ID) == FIRST_SECONDARY_CL_ORD_ID + number
                 && message.getChar(Tags.ORDER_CAPACITY) == getCapacity((byte) number)
                 && message.getLong(Tags.NO_PARTY_IDS) == countParties((byte) number)
-                && message.getChar(Tags.PARTY_ID_SOURCE) == PROPRIETARY_SOURCE
-                && message.getChar(Tags.PARTY_ROLE) == CLIENT_ROLE;
+                && message.getChar(Tags.PARTY_ID_SOURCE) == getPartyIdSource()
+                && message.getLong(Tags.PARTY_ROLE) == getPartyRole()
+                && (!hasMifidFields || hasMifidFieldsOfSet(message, (byte) number));
         return isOneSet ? (byte) number : INCONSISTENT;
+    }
+
+    private static boolean hasMifidFieldsOfSet(FixMessage message, byte number) {
+        return message.getLong(MifidFields.ORDER_ORIGINATION) == DIRECT_ELECTRONIC_ACCESS
+                && message.getLong(MifidFields.NO_ORDER_ATTRIBUTES) == 1
+                && message.getLong(MifidFields.ORDER_ATTRIBUTE_TYPE) == LIQUIDITY_PROVISION
+                && message.getFlag(MifidFields.ORDER_ATTRIBUTE_VALUE) == (number % 2 == 0)
+                && message.getLong(MifidFields.PARTY_ROLE_QUALIFIER) == getRoleQualifier(number);
+    }
+
+    private char getPartyIdSource() {
+        return hasMifidFields ? SHORT_CODE_SOURCE : PROPRIETARY_SOURCE;
+    }
+
+    private int getPartyRole() {
+        return hasMifidFields ? INVESTMENT_DECISION_MAKER_ROLE : CLIENT_ROLE;
+    }
+
+    private static int getRoleQualifier(byte number) {
+        return FIRST_ROLE_QUALIFIER + number % 3;
     }
 
     private int countParties(byte number) {

@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.broker;
 
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.options.LoadOptions;
@@ -10,6 +11,7 @@ import io.holdfast.platform.Network;
 import io.holdfast.platform.tls.TlsNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
@@ -55,7 +57,10 @@ final class GroupContext {
         this.generator = new OrderGenerator(options, plan.getTargetOrderCount(), random);
         this.metrics = metrics;
         ClOrdIdFormat clOrdIdFormat = new ClOrdIdFormat(plan.runId(), options.usesLongFields());
-        FieldSets fieldSets = new FieldSets(options.usesLongFields());
+        List<SessionDefinition> definitions = options.venue().definitions();
+        FieldSets fieldSets = new FieldSets(
+                options.usesLongFields(),
+                !definitions.isEmpty() && definitions.stream().allMatch(SessionDefinition::mifidFields));
         this.encoder = new MessageEncoder(options, clOrdIdFormat, fieldSets, allocateBuffer(usesDirectBuffers));
         this.recorder = new MessageRecorder(options.venue().instruments(), clOrdIdFormat, fieldSets);
         this.readBuffer = allocateBuffer(usesDirectBuffers);

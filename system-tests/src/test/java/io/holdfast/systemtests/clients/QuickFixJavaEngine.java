@@ -8,10 +8,12 @@ import io.holdfast.systemtests.fixture.TestSession;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import quickfix.ApplicationAdapter;
 import quickfix.CompositeLogFactory;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
+import quickfix.FieldMap;
 import quickfix.Group;
 import quickfix.LogFactory;
 import quickfix.MemoryStoreFactory;
@@ -22,7 +24,8 @@ import quickfix.SocketInitiator;
 
 /** A QuickFIX/J initiator in this process. */
 public final class QuickFixJavaEngine extends StockEngine {
-    private static final int[] PARTY_TAGS = {448, 447, 452};
+    private static final int[] PARTY_TAGS = {448, 447, 452, 2376};
+    private static final int[] ORDER_ATTRIBUTE_TAGS = {2594, 2595};
 
     private final SocketInitiator initiator;
 
@@ -43,13 +46,15 @@ public final class QuickFixJavaEngine extends StockEngine {
     public void sendMessage(String fields) {
         Message message = new Message();
         Group party = new Group(453, 448, PARTY_TAGS);
-        FixText.parseFields(fields).forEach((tag, value) -> {
-            boolean isPartyField = Arrays.stream(PARTY_TAGS).anyMatch(partyTag -> partyTag == tag);
-            (tag == 35 ? message.getHeader() : isPartyField ? party : message).setString(tag, value);
-        });
-        if (!party.isEmpty()) {
-            message.addGroup(party);
-        }
+        List<Group> groups = List.of(party, new Group(2593, 2594, ORDER_ATTRIBUTE_TAGS));
+        FixText.parseFields(fields)
+                .forEach((tag, value) -> groups.stream()
+                        .filter(group -> Arrays.stream(group.getFieldOrder()).anyMatch(memberTag -> memberTag == tag))
+                        .<FieldMap>map(group -> group)
+                        .findFirst()
+                        .orElse(tag == 35 ? message.getHeader() : message)
+                        .setString(tag, value));
+        groups.stream().filter(group -> !group.isEmpty()).forEach(message::addGroup);
         assertThat(initiator.getManagedSessions().getFirst().send(message))
                 .as("sent %s", fields)
                 .isTrue();

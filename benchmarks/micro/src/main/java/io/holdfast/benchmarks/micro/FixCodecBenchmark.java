@@ -104,7 +104,7 @@ public class FixCodecBenchmark {
     public int encodeReport() {
         timeNs += 1_000;
         writer.begin(output, 0, session, reportEncoder.getMsgType(report, 0, VERSION), NUMBER, timeNs);
-        reportEncoder.writeFields(writer, report, 0, VERSION, null);
+        reportEncoder.writeFields(writer, report, 0, VERSION, false, null);
         return writer.finish();
     }
 
