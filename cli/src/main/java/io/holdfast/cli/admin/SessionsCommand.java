@@ -14,6 +14,7 @@ import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.DefinitionChanges;
+import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.RefusedLogon;
 import io.holdfast.control.operator.Requests;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,8 +73,7 @@ public final class SessionsCommand {
         void runCommand(ClusterFile file, OperatorClient client) {
             List<SessionInfo> sessions = client.listSessions();
             Map<String, RefusedLogon> lastRefusals = new HashMap<>();
-            RefusedLogon.listRefusals(client, file.config())
-                    .forEach(refusal -> lastRefusals.put(refusal.senderCompId(), refusal));
+            listRefusals(client).forEach(refusal -> lastRefusals.put(refusal.senderCompId(), refusal));
             output.printRows(sessions.stream()
                     .filter(session ->
                             firm == null || session.definition().firm().equals(firm))
@@ -112,10 +113,7 @@ public final class SessionsCommand {
     static final class ListRefusals extends AdminCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            client.getStatus(OperatorClient.STATUS_TIMEOUT).nodes().stream()
-                    .filter(node -> node.node().kind() == NodeId.Kind.GATEWAY && node.state() == null)
-                    .forEach(node -> System.err.println(node.node() + " is unreachable, so its refusals are missing"));
-            output.printRows(RefusedLogon.listRefusals(client, file.config()).stream()
+            output.printRows(listRefusals(client).stream()
                     .map(refusal -> new Row()
                             .addValue("time", formatRefusalTime(refusal))
                             .addValue("sender_comp_id", refusal.senderCompId())
@@ -125,6 +123,18 @@ public final class SessionsCommand {
                             .addValue("cause", refusal.cause()))
                     .toList());
         }
+    }
+
+    private static List<RefusedLogon> listRefusals(OperatorClient client) {
+        List<NodeId> gateways = new ArrayList<>();
+        for (NodeStatus gateway : client.queryGateways().nodes()) {
+            if (gateway.state() == null) {
+                System.err.println(gateway.node() + " is unreachable, so its refused Logons are missing");
+            } else {
+                gateways.add(gateway.node());
+            }
+        }
+        return RefusedLogon.listRefusals(client, gateways);
     }
 
     private static String formatRefusalTime(RefusedLogon refusal) {

@@ -85,6 +85,10 @@ public final class OperatorClient implements AutoCloseable {
         return queryNodes(config.listNodes(NodeId.Kind.MATCHER), STATUS_TIMEOUT);
     }
 
+    public ClusterStatus queryGateways() {
+        return queryNodes(config.listNodes(NodeId.Kind.GATEWAY), STATUS_TIMEOUT);
+    }
+
     /** Like {@link #queryMatchers}, but repeats the query for a while if no matcher answers. */
     public ClusterStatus waitForMatchers() {
         return Polling.pollUntil(

@@ -1,6 +1,5 @@
 package io.holdfast.control.operator;
 
-import io.holdfast.config.ClusterConfig;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ListRefusedLogonsEncoder;
@@ -23,12 +22,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public record RefusedLogon(
         String senderCompId, long timeNs, NodeId gateway, String remoteHost, long count, String cause) {
-    /** Asks all gateways at once, and returns their refusals, oldest first. One that does not answer contributes none. */
-    public static List<RefusedLogon> listRefusals(OperatorClient client, ClusterConfig config) {
-        return config.listNodes(NodeId.Kind.GATEWAY).stream()
-                .map(gateway -> requestPages(client, gateway, new ArrayList<>()))
-                .toList()
-                .stream()
+    /** Asks the gateways at once, and returns their refusals, oldest first. One that does not answer contributes none. */
+    public static List<RefusedLogon> listRefusals(OperatorClient client, List<NodeId> gateways) {
+        return gateways.stream().map(gateway -> requestPages(client, gateway, new ArrayList<>())).toList().stream()
                 .flatMap(reply -> reply.join().stream())
                 .sorted(Comparator.comparingLong(RefusedLogon::timeNs))
                 .toList();

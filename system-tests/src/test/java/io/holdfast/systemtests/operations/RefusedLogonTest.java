@@ -1,6 +1,6 @@
 package io.holdfast.systemtests.operations;
 
-import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
+import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -97,7 +97,7 @@ class RefusedLogonTest {
     }
 
     private JsonNode findRow(String command, String senderCompId) {
-        return runInProcess(cluster, "sessions", command, "--json")
+        return runCommand(cluster, "sessions", command, "--json")
                 .parseJsonLines()
                 .getFirst()
                 .valueStream()
