@@ -12,4 +12,7 @@ interface MarketFeature {
 
     /** Called at the start of the load. */
     default void scheduleCommands(Simulation simulation) {}
+
+    /** Called after the checker. It adds any failure to the run's report. */
+    default void checkRun(Simulation simulation) {}
 }

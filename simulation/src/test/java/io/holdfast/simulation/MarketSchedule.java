@@ -12,7 +12,8 @@ final class MarketSchedule implements MarketFeature {
     static final long FIRST_SEED = 40_000_000_000L;
 
     /** Each feature has a generator of its own. Append a new one, which leaves the draws of the others as they are. */
-    private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES = List.of(MifidFeature::new);
+    private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES =
+            List.of(MifidFeature::new, TradeCancelFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 
@@ -40,5 +41,10 @@ final class MarketSchedule implements MarketFeature {
     @Override
     public void scheduleCommands(Simulation simulation) {
         features.forEach(feature -> feature.scheduleCommands(simulation));
+    }
+
+    @Override
+    public void checkRun(Simulation simulation) {
+        features.forEach(feature -> feature.checkRun(simulation));
     }
 }

@@ -16,5 +16,6 @@ class MarketSimulationTest {
 
         assertThat(batch.getFailuresBySeed()).isEmpty();
         assertThat(batch.getCounts().get("brokers FILLS")).isPositive();
+        assertThat(batch.getCounts().get("brokers CANCELLED_FILLS")).isPositive();
     }
 }

@@ -217,7 +217,7 @@ final class SimulatedOperator implements Agent, LinkHandler {
         sendMessage(simulator, target, message, _ -> {});
     }
 
-    private static void sendMessage(
+    static void sendMessage(
             Simulator simulator, ClusterMember target, DirectBuffer message, Consumer<DirectBuffer> onReply) {
         SimulatedNode node = simulator.addNode(
                 "operator", environment -> new SimulatedOperator(environment, target, message, onReply));

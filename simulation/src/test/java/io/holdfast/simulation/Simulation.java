@@ -113,6 +113,7 @@ final class Simulation {
                 FaultSchedule.injectFaults(simulation, random, List.of());
             }
         });
+        market.checkRun(simulation);
         return simulation;
     }
 

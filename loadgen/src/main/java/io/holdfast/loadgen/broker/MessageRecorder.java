@@ -152,7 +152,7 @@ final class MessageRecorder {
         event.setCumulativeQuantity(parseQuantity(message, Tags.CUM_QTY));
         event.setLeavesQuantity(parseQuantity(message, Tags.LEAVES_QTY));
         event.setAveragePriceCentiticks(toInt(message.getPrice(Tags.AVG_PX) * CENTITICKS_PER_TICK / tickSize));
-        if (execType == Codes.TRADE) {
+        if (Codes.describesTrade(execType)) {
             long price = message.getPrice(Tags.LAST_PX);
             event.setPriceTicks(price % tickSize == 0 ? toInt(price / tickSize) : 0);
             event.setLastQuantity(parseQuantity(message, Tags.LAST_QTY));
@@ -185,7 +185,7 @@ final class MessageRecorder {
         }
         EventType requestType = history.getEvent(event.getLink(), request).getType();
         return switch (event.getExecType()) {
-            case Codes.TRADE, Codes.EXPIRED -> 0;
+            case Codes.TRADE, Codes.TRADE_CANCEL, Codes.EXPIRED -> 0;
             case Codes.NEW -> requestType.isNewOrder() ? request.getIndex() : 0;
             case Codes.CANCELED -> requestType == EventType.CANCEL ? request.getIndex() : 0;
             case Codes.REPLACED -> requestType == EventType.REPLACE ? request.getIndex() : 0;

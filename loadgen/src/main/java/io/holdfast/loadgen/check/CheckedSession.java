@@ -79,7 +79,7 @@ final class CheckedSession {
     }
 
     static long getTransactEpochNs(Event report, long epochOffsetNs) {
-        return report.getExecType() == Codes.TRADE
+        return Codes.describesTrade(report.getExecType())
                 ? report.getFillEpochNs(report.getTimeNs() + epochOffsetNs)
                 : report.getTransactEpochNs();
     }

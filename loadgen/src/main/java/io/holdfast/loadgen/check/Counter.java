@@ -43,5 +43,7 @@ public enum Counter {
     /** Requests that the broker gap-filled and that never executed. */
     ABANDONED_REQUESTS,
     /** Reports on orders of earlier runs. */
-    FOREIGN_REPORTS
+    FOREIGN_REPORTS,
+    /** Reports of an operator's trade cancel, of which each has two. */
+    CANCELLED_FILLS
 }

@@ -6,6 +6,7 @@ import io.holdfast.loadgen.feed.FeedRecording;
 import io.holdfast.loadgen.feed.SubscriberRecord;
 import io.holdfast.loadgen.feed.TradeDigest;
 import io.holdfast.loadgen.history.Codes;
+import io.holdfast.loadgen.history.Event;
 import io.holdfast.marketdata.client.RestingOrder;
 import io.holdfast.marketdata.sbe.Side;
 import io.holdfast.marketdata.wire.FeedPosition;
@@ -58,6 +59,7 @@ final class FeedChecker {
                             digest,
                             totalsBySymbol.getOrDefault(digest.getSymbol(), Collections.emptyNavigableMap())));
         }
+        checkTradeCancels();
         if (areAllSettled()) {
             checkOrders();
         }
@@ -91,11 +93,9 @@ final class FeedChecker {
         sessions.forEach(session -> session.forEachExecutionReport(fill -> {
             if (fill.getExecType() == Codes.TRADE) {
                 InstrumentDefinition instrument = feeds.instruments().get(fill.getSymbol());
-                long hash = TradeDigest.hashTrade(
-                        fill.getTradeId(), fill.getPriceTicks() * instrument.tickSize(), fill.getLastQuantity());
                 totalsBySymbol
                         .computeIfAbsent(instrument.symbol(), _ -> new TreeMap<>())
-                        .put(fill.getTradeId(), new TradeTotal(1, hash));
+                        .put(fill.getTradeId(), new TradeTotal(1, hashTrade(fill, instrument)));
             }
         }));
         for (NavigableMap<Long, TradeTotal> totals : totalsBySymbol.values()) {
@@ -124,6 +124,41 @@ final class FeedChecker {
                                     digest.getLastTradeId(),
                                     reportedCount));
         }
+    }
+
+    /** A subscription that had the trade, and lasted to the end, must have its cancel too. */
+    private void checkTradeCancels() {
+        Map<String, Map<Long, Long>> tradeIdsByHashBySymbol = new HashMap<>();
+        sessions.forEach(session -> session.forEachExecutionReport(report -> {
+            if (report.getExecType() == Codes.TRADE_CANCEL) {
+                InstrumentDefinition instrument = feeds.instruments().get(report.getSymbol());
+                tradeIdsByHashBySymbol
+                        .computeIfAbsent(instrument.symbol(), _ -> new HashMap<>())
+                        .put(hashTrade(report, instrument), report.getTradeId());
+            }
+        }));
+        for (SubscriberRecord subscriber : feeds.subscribers()) {
+            for (TradeDigest digest : subscriber.getTradeDigests()) {
+                Map<Long, Long> missing =
+                        new HashMap<>(tradeIdsByHashBySymbol.getOrDefault(digest.getSymbol(), Map.of()));
+                boolean areAllReported =
+                        digest.getCancelHashes().stream().allMatch(hash -> missing.remove(hash) != null);
+                if (!areAllReported
+                        || (digest.getLastTradeId() == Long.MAX_VALUE
+                                && missing.values().stream()
+                                        .anyMatch(tradeId -> tradeId >= digest.getFirstTradeId()))) {
+                    findings.addViolation(
+                            ViolationKind.FEED_TRADE_MISMATCH,
+                            () -> subscriber.getName() + ": its trade cancels of " + digest.getSymbol()
+                                    + " are not the reported ones");
+                }
+            }
+        }
+    }
+
+    private static long hashTrade(Event report, InstrumentDefinition instrument) {
+        return TradeDigest.hashTrade(
+                report.getTradeId(), report.getPriceTicks() * instrument.tickSize(), report.getLastQuantity());
     }
 
     private static TradeTotal findTotal(NavigableMap<Long, TradeTotal> totals, long maxTradeId) {

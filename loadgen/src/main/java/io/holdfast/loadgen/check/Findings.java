@@ -23,6 +23,10 @@ final class Findings {
         this.session = session;
     }
 
+    long getCount(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
     void incrementCounter(Counter counter) {
         counts[counter.ordinal()]++;
     }

@@ -80,6 +80,7 @@ public final class HistoryChecker {
                         index -> venueChecker.checkPartition(
                                 partitioned.stream().map(parts -> parts[index]).toList()))
                 .forEach(findings::addAll);
+        findings.addAll(TradeCancelChecker.checkCancels(trading, getCutoffEpochNs()));
         mapAll(dropCopies, venueChecker::checkDropCopy).forEach(findings::addAll);
         checkControls(trading, allSessionsRecorded, findings);
         if (feeds != null) {

@@ -89,6 +89,7 @@ final class OrderChecker {
             switch (report.getExecType()) {
                 case Codes.NEW -> checkAcknowledgement(report);
                 case Codes.TRADE -> checkFill(report);
+                case Codes.TRADE_CANCEL -> checkTradeCancel(report);
                 case Codes.CANCELED, Codes.EXPIRED -> checkCancel(report);
                 case Codes.REPLACED -> checkReplace(report);
                 case Codes.REJECTED -> checkReject(report);
@@ -132,6 +133,17 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.PENDING_STATUS_MISSING, report, order);
         }
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
+    }
+
+    private void checkTradeCancel(Event report) {
+        findings.incrementCounter(Counter.CANCELLED_FILLS);
+        OrderState order = findOrder(report, report.getClOrdId());
+        if (order == null) {
+            findings.addViolation(ViolationKind.REPORT_OUT_OF_ORDER, report, "the order is not acknowledged");
+        } else {
+            order.removeFill(report);
+            compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
+        }
     }
 
     private void checkCancel(Event report) {

@@ -58,6 +58,16 @@ final class OrderState {
         status = cumulativeQuantity >= quantity ? Codes.FILLED : Codes.PARTIALLY_FILLED;
     }
 
+    /** The quantity does not return to the book, so a finished order keeps its status. */
+    void removeFill(Event tradeCancel) {
+        quantity -= tradeCancel.getLastQuantity();
+        cumulativeQuantity -= tradeCancel.getLastQuantity();
+        notionalTicks -= (long) tradeCancel.getLastQuantity() * tradeCancel.getPriceTicks();
+        if (isOpen() && cumulativeQuantity == 0) {
+            status = Codes.NEW;
+        }
+    }
+
     boolean isOpen() {
         return Codes.isOpen(status);
     }

@@ -36,12 +36,14 @@ final class TransactTimeChecker {
     }
 
     void checkReport(Event report) {
-        if (report.getExecType() != Codes.TRADE) {
+        if (!Codes.describesTrade(report.getExecType())) {
             checkClockError(report, report.getTransactEpochNs());
         } else if (hasFillTimes) {
             long fillEpochNs = report.getFillEpochNs(report.getTimeNs() + epochOffsetNs);
             checkClockError(report, fillEpochNs);
-            checkTradingDay(report, fillEpochNs);
+            if (report.getExecType() == Codes.TRADE) {
+                checkTradingDay(report, fillEpochNs);
+            }
         }
     }
 

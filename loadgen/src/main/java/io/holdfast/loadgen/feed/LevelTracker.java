@@ -93,6 +93,8 @@ final class LevelTracker {
         Book book = booksBySymbol.get(symbol);
         if (book == null || (quantity <= 0 && action != '2')) {
             addProblem("precedes the snapshot, or has no quantity");
+        } else if (entryType == '2' && action == '2') {
+            book.trades.addCancel(tradeId, price, quantity);
         } else if (entryType == '2') {
             book.trades.addTrade(tradeId, price, quantity);
         } else {

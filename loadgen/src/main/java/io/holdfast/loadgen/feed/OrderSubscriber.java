@@ -10,6 +10,7 @@ import io.holdfast.marketdata.sbe.MessageHeaderDecoder;
 import io.holdfast.marketdata.sbe.OrderExecutedDecoder;
 import io.holdfast.marketdata.sbe.OrderRemovedDecoder;
 import io.holdfast.marketdata.sbe.SnapshotStartedDecoder;
+import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
 import io.holdfast.marketdata.wire.FeedMessages;
 import io.holdfast.marketdata.wire.FeedPosition;
 import io.holdfast.platform.Clock;
@@ -142,6 +143,10 @@ final class OrderSubscriber implements Subscriber, FeedClient.Listener {
                 executed.wrapAndApplyHeader(buffer, offset, header);
                 getDigest(executed.instrumentId())
                         .addTrade(executed.tradeId(), executed.tradePrice(), executed.quantity());
+            }
+            case TradeCancelledDecoder.TEMPLATE_ID -> {
+                TradeCancelledDecoder cancel = new TradeCancelledDecoder().wrapAndApplyHeader(buffer, offset, header);
+                getDigest(cancel.instrumentId()).addCancel(cancel.tradeId(), cancel.tradePrice(), cancel.quantity());
             }
             case OrderRemovedDecoder.TEMPLATE_ID -> {
                 if (verifier != null && record.getPhase().hasReached(Phase.DRAIN)) {

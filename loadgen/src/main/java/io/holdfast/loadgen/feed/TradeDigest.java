@@ -1,5 +1,8 @@
 package io.holdfast.loadgen.feed;
 
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
 /**
  * The count and the sum of hashes of one symbol's trades that a subscriber got without a break. They must be all of the symbol's
  * trades with IDs from {@link #getFirstTradeId} to {@link #getLastTradeId}.
@@ -8,6 +11,7 @@ public final class TradeDigest {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final String symbol;
+    private final LongArrayList cancelHashes = new LongArrayList();
     private long firstTradeId;
     private long lastTradeId = -1;
     private long tradeCount;
@@ -47,6 +51,15 @@ public final class TradeDigest {
         lastTradeId = tradeId;
         tradeCount++;
         hashSum += hashTrade(tradeId, price, quantity);
+    }
+
+    /** Returns the {@link #hashTrade} of each trade whose cancel has arrived. */
+    public List<Long> getCancelHashes() {
+        return cancelHashes;
+    }
+
+    void addCancel(long tradeId, long price, long quantity) {
+        cancelHashes.addLong(hashTrade(tradeId, price, quantity));
     }
 
     /** States that the subscription lasted beyond the last trade of the run. */

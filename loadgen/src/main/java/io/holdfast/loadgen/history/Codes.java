@@ -30,6 +30,7 @@ public final class Codes {
     public static final byte EXPIRED = 'C';
     public static final byte PENDING_REPLACE = 'E';
     public static final byte TRADE = 'F';
+    public static final byte TRADE_CANCEL = 'H';
     public static final byte ORDER_STATUS = 'I';
 
     // CxlRejReason(102).
@@ -58,6 +59,11 @@ public final class Codes {
 
     public static boolean isPending(byte execType) {
         return execType == PENDING_NEW || execType == PENDING_CANCEL || execType == PENDING_REPLACE;
+    }
+
+    /** Tells whether a report has LastPx, LastQty and a trade ID. */
+    public static boolean describesTrade(byte execType) {
+        return execType == TRADE || execType == TRADE_CANCEL;
     }
 
     public static boolean isOpen(byte ordStatus) {
