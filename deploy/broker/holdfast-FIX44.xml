@@ -175,6 +175,8 @@
       <field name="LastQty" required="N"/>
       <field name="SecondaryExecID" required="N"/>
       <field name="ExecRefID" required="N"/>
+      <field name="LastLiquidityInd" required="N"/>
+      <field name="TradeDate" required="N"/>
       <field name="OrdRejReason" required="N"/>
       <field name="Text" required="N"/>
       <field name="MassStatusReqID" required="N"/>
@@ -344,6 +346,7 @@
     <field number="59" name="TimeInForce" type="CHAR"/>
     <field number="60" name="TransactTime" type="UTCTIMESTAMP"/>
     <field number="66" name="ListID" type="STRING"/>
+    <field number="75" name="TradeDate" type="LOCALMKTDATE"/>
     <field number="77" name="PositionEffect" type="CHAR"/>
     <field number="97" name="PossResend" type="BOOLEAN"/>
     <field number="98" name="EncryptMethod" type="INT"/>
@@ -434,6 +437,7 @@
     <field number="790" name="OrdStatusReqID" type="STRING"/>
     <field number="802" name="NoPartySubIDs" type="NUMINGROUP"/>
     <field number="803" name="PartySubIDType" type="INT"/>
+    <field number="851" name="LastLiquidityInd" type="INT"/>
     <field number="893" name="LastFragment" type="BOOLEAN"/>
     <field number="912" name="LastRptRequested" type="BOOLEAN"/>
     <field number="1724" name="OrderOrigination" type="INT"/>

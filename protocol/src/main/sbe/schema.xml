@@ -119,7 +119,7 @@
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
       <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
-      <validValue name="TRADE_CANCELLED" sinceVersion="5">56</validValue>
+      <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
@@ -415,6 +415,7 @@
            description="A drop copy that gets the reports of every firm"/>
     <field name="mifidFields" id="41" type="Flag" sinceVersion="5"
            description="The session's reports have the MiFID II fields, which stock dictionaries lack"/>
+    <field name="tradesOnly" id="453" type="Flag" sinceVersion="5" description="A drop copy that gets only fills and trade cancels"/>
     <data name="senderCompId" id="13" type="Text"/>
     <data name="targetCompId" id="14" type="Text"/>
     <data name="firm" id="15" type="Text"/>
@@ -456,6 +457,8 @@
            description="Rising times of closes, then zeros. Each repeats every 24 hours until the next"/>
     <field name="configTimeNs" id="5" type="int64" sinceVersion="4"
            description="When the proposing matcher read these settings, in the agreed time"/>
+    <field name="closeDateShiftS" id="453" type="int32" sinceVersion="5"
+           description="Added to the time of a scheduled close, it gives about noon UTC of the day's trading date"/>
   </sbe:message>
 
   <!-- Ends the trading day. A scheduled close at or before the last one changes nothing. -->
@@ -1258,6 +1261,7 @@
     <field name="endRunIndex" id="11" type="int32" sinceVersion="4"
            description="So were the session's runs from this one on, which may repeat earlier messages"/>
     <field name="mifidFields" id="12" type="Flag" sinceVersion="5"/>
+    <field name="tradesOnly" id="453" type="Flag" sinceVersion="5"/>
     <data name="senderCompId" id="6" type="Text"/>
     <data name="targetCompId" id="7" type="Text"/>
     <data name="firm" id="8" type="Text"/>

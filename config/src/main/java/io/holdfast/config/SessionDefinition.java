@@ -27,7 +27,8 @@ public record SessionDefinition(
         SessionLimits limits,
         boolean statusMessages,
         boolean venueWide,
-        boolean mifidFields) {
+        boolean mifidFields,
+        boolean tradesOnly) {
     /** Upper bound on the length of a CompID, firm or username. */
     public static final int MAX_NAME_LENGTH = 64;
 
@@ -63,6 +64,7 @@ public record SessionDefinition(
                 selfTradePolicy,
                 limits,
                 statusMessages,
+                false,
                 false,
                 false);
     }
@@ -109,7 +111,8 @@ public record SessionDefinition(
                         decoder.maxOrderNotional()),
                 decoder.statusMessages() == Flag.TRUE,
                 decoder.venueWide() == Flag.TRUE,
-                decoder.mifidFields() == Flag.TRUE);
+                decoder.mifidFields() == Flag.TRUE,
+                decoder.tradesOnly() == Flag.TRUE);
     }
 
     /** Writes a DefineSession with the fingerprint of this row, and returns its length, header included. */
@@ -140,6 +143,7 @@ public record SessionDefinition(
                 .maxOrderNotional(limits.maxOrderNotional())
                 .statusMessages(Messages.toFlag(statusMessages))
                 .mifidFields(Messages.toFlag(mifidFields))
+                .tradesOnly(Messages.toFlag(tradesOnly))
                 .senderCompId(senderCompId)
                 .targetCompId(targetCompId)
                 .firm(firm)
@@ -164,6 +168,7 @@ public record SessionDefinition(
                 limits,
                 statusMessages,
                 venueWide,
-                mifidFields);
+                mifidFields,
+                tradesOnly);
     }
 }

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
@@ -60,6 +61,12 @@ public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
                 .map(time -> new TradingCalendar.UtcOffset(
                         time.getEpochSecond(), rules.getOffset(time).getTotalSeconds()))
                 .toList();
+    }
+
+    /** Returns the time from the close at {@code closeNs} to noon UTC of its trading date. A change of the UTC offset stays within the date. */
+    public int computeDateShiftS(long closeNs) {
+        LocalDate date = LocalDate.ofInstant(Instant.EPOCH.plusNanos(closeNs - 1), timeZone);
+        return (int) (date.toEpochSecond(LocalTime.NOON, ZoneOffset.UTC) - TimeUnit.NANOSECONDS.toSeconds(closeNs));
     }
 
     /** Identifies this schedule in the log. It is never 0, which stands for no schedule. */

@@ -84,6 +84,7 @@ final class CommandApplier {
         if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
+        state.matching.getControls().setTradeEpochDay(state.dayCloser.getTradeEpochDay(timestampNs));
         if (state.dayCloser.getDayStartNs() != dayStartNs) {
             listener.onDayStartChanged();
         }
@@ -330,9 +331,13 @@ final class CommandApplier {
     }
 
     private @Nullable CommandOutcome cancelTrade(CancelTradeDecoder command, long timestampNs) {
-        return command.dayNumber() == state.closedDays.getClosedCount()
+        CommandOutcome outcome = command.dayNumber() == state.closedDays.getClosedCount()
                 ? state.matching.getTradeCanceller().cancelTrade(command, timestampNs)
                 : CommandOutcome.CONFLICT;
+        if (outcome == CommandOutcome.OK) {
+            effect.setResult(1, "executed -> cancelled");
+        }
+        return outcome;
     }
 
     private void confirmSuspension(int sessionId) {

@@ -69,6 +69,14 @@ public final class DayCloser {
         return findNextCloseNs(getLastCloseTimeNs());
     }
 
+    /** Returns the date of the next scheduled close, or without a schedule that of {@code timestampNs} in UTC. */
+    public int getTradeEpochDay(long timestampNs) {
+        long closeNs = getNextCloseTimeNs();
+        return (int) Math.floorDiv(
+                closeNs == NEVER ? timestampNs : closeNs + TimeUnit.SECONDS.toNanos(venue.getCloseDateShiftS()),
+                DAY_NS);
+    }
+
     /** Tells whether a wrong clock dated the last close, which any entry corrects. */
     public boolean isLastCloseInFuture(long agreedTimeNs) {
         // The margin covers a log time that is seconds ahead of the agreed time.
@@ -121,6 +129,10 @@ public final class DayCloser {
         }
         if (version.isAtLeast(ClusterVersion.V4)) {
             venue.setConfigTimeNs(Math.max(0, command.configTimeNs()));
+        }
+        if (version.isAtLeast(ClusterVersion.V5)
+                && command.actingVersion() >= DefineVenueDecoder.closeDateShiftSSinceVersion()) {
+            venue.setCloseDateShiftS(command.closeDateShiftS());
         }
         if (version.isAtLeast(ClusterVersion.V3)) {
             for (int index = 0; index < DefineVenueDecoder.closeAnchorsNsLength(); index++) {

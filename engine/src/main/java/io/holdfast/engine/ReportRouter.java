@@ -58,7 +58,7 @@ final class ReportRouter implements ReportSink {
         venue.recordReport();
         boolean hasVenueDropCopy = directory.hasVenueDropCopy();
         boolean isCopied = (mayHaveDropCopy || hasVenueDropCopy) && !isDropCopy && isOrderEvent(buffer, offset);
-        byte execType = buffer.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.execTypeEncodingOffset());
+        byte execType = getExecType(buffer, offset);
         if (TradeFields.isTradeReport(execType)) {
             tradeIndex.onTradeReport(Locator.getPosition(locator));
         }
@@ -111,7 +111,8 @@ final class ReportRouter implements ReportSink {
     private void copyReport(IntArrayList copyIds, int excludedFirmId, long locator, DirectBuffer buffer, int offset) {
         for (int i = 0; i < copyIds.size(); i++) {
             int copyId = copyIds.getInt(i);
-            if (directory.getFirmId(copyId) != excludedFirmId) {
+            if (directory.getFirmId(copyId) != excludedFirmId
+                    && (!directory.isTradesOnly(copyId) || TradeFields.isTradeReport(getExecType(buffer, offset)))) {
                 listener.onReportAppended(
                         copyId,
                         streams.appendReport(copyId, locator),
@@ -120,6 +121,10 @@ final class ReportRouter implements ReportSink {
                         Locator.getMessageLength(locator));
             }
         }
+    }
+
+    private static byte getExecType(DirectBuffer buffer, int offset) {
+        return buffer.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.execTypeEncodingOffset());
     }
 
     private boolean isOrderEvent(DirectBuffer buffer, int offset) {

@@ -31,6 +31,7 @@ final class VenueState extends LongTable {
     private final LongTable history;
     private final LongTable keptDayStart;
     private final LongTable closeExecId;
+    private final LongTable closeDateShift;
     private final LongTable definitionRevision;
     private final LongTable configTime;
 
@@ -43,6 +44,7 @@ final class VenueState extends LongTable {
         super(memory, "venue", COLUMN_COUNT);
         this.keptDayStart = new LongTable(memory, "venue.day-start", 1);
         this.closeExecId = new LongTable(memory, "venue.close-exec-id", 1);
+        this.closeDateShift = new LongTable(memory, "venue.close-date-shift", 1);
         this.version = new ActiveVersion(memory);
         this.history = new LongTable(memory, "checksum-history", HISTORY_COLUMN_COUNT);
         this.definitionRevision = new LongTable(memory, "definition-revision", 1);
@@ -58,6 +60,14 @@ final class VenueState extends LongTable {
         if (version.isAtLeast(ClusterVersion.V5)) {
             closeExecId.setValue(0, 0, execId);
         }
+    }
+
+    long getCloseDateShiftS() {
+        return closeDateShift.getValue(0, 0);
+    }
+
+    void setCloseDateShiftS(long shiftS) {
+        closeDateShift.setValue(0, 0, shiftS);
     }
 
     long getLastGatewayEntryTimeNs() {

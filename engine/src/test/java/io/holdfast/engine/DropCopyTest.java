@@ -195,4 +195,18 @@ class DropCopyTest {
         return TestMessages.encodeSession(
                 "S1", "F", definition -> definition.dropCopy(Flag.TRUE).enabled(enabled));
     }
+
+    @Test
+    void tradesOnlyCopyGetsOnlyFillsAlsoAfterRestore() {
+        EngineFixture fixture = new EngineFixture(1);
+        TestSession trader = fixture.addSession("F");
+        TestSession copy = fixture.addSession(
+                "F", definition -> definition.dropCopy(Flag.TRUE).tradesOnly(Flag.TRUE));
+        trader.logOn(PRIMARY);
+        trader.sendOrders(2);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        trader.sendOrders(1, TestSession.SELL, 1);
+
+        assertThat(copy.readStoredReports()).isEqualTo(trader.getReports().subList(3, 5));
+    }
 }

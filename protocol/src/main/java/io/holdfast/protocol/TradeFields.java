@@ -12,10 +12,21 @@ public final class TradeFields {
 
     public static final byte EXEC_TYPE_TRADE_CANCEL = 'H';
 
-    /** Only a trade cancel has it. */
-    private static final int EXEC_REF_ID_OFFSET = 1;
+    // The values of LastLiquidityInd(851). A trade cancel has none, nor has a fill from before cluster version 5.
+    public static final byte NO_LIQUIDITY = 0;
+    public static final byte ADDED_LIQUIDITY = 1;
+    public static final byte REMOVED_LIQUIDITY = 2;
+    public static final byte AUCTION = 4;
 
-    private static final int CANCEL_FIELD_SIZE = EXEC_REF_ID_OFFSET + Long.BYTES;
+    public static final int NO_TRADE_DATE = -1;
+
+    private static final int LIQUIDITY_OFFSET = 1;
+
+    /** A uint16 of days since 1970. */
+    private static final int TRADE_DATE_OFFSET = 2;
+
+    /** Only a trade cancel has it. */
+    private static final int EXEC_REF_ID_OFFSET = 4;
 
     private TradeFields() {}
 
@@ -23,18 +34,41 @@ public final class TradeFields {
         return execType == EXEC_TYPE_TRADE || execType == EXEC_TYPE_TRADE_CANCEL;
     }
 
-    /** Returns the offset after the field. */
-    public static int encodeCancelField(MutableDirectBuffer buffer, int offset, long execRefId) {
-        buffer.putByte(offset, (byte) (CANCEL_FIELD_SIZE - 1));
-        buffer.putLong(offset + EXEC_REF_ID_OFFSET, execRefId, LITTLE_ENDIAN);
-        return offset + CANCEL_FIELD_SIZE;
+    /** Returns the offset after the field. {@code execRefId} is 0 for a fill. */
+    public static int encodeField(
+            MutableDirectBuffer buffer, int offset, byte liquidity, int tradeEpochDay, long execRefId) {
+        int size = EXEC_REF_ID_OFFSET + (execRefId == 0 ? 0 : Long.BYTES);
+        buffer.putByte(offset, (byte) (size - 1));
+        buffer.putByte(offset + LIQUIDITY_OFFSET, liquidity);
+        buffer.putChar(offset + TRADE_DATE_OFFSET, (char) tradeEpochDay, LITTLE_ENDIAN);
+        if (execRefId != 0) {
+            buffer.putLong(offset + EXEC_REF_ID_OFFSET, execRefId, LITTLE_ENDIAN);
+        }
+        return offset + size;
     }
 
-    /** Returns the ExecID of the fill that {@code report} cancels, or 0. No getter changes the decoder's position. */
+    /** Like the other getters, it takes any report, and keeps the decoder's position. */
+    public static byte getLiquidity(ReportDecoder report) {
+        return hasField(report) ? report.buffer().getByte(findField(report) + LIQUIDITY_OFFSET) : NO_LIQUIDITY;
+    }
+
+    public static int getTradeEpochDay(ReportDecoder report) {
+        return hasField(report)
+                ? report.buffer().getChar(findField(report) + TRADE_DATE_OFFSET, LITTLE_ENDIAN)
+                : NO_TRADE_DATE;
+    }
+
+    /** Returns the ExecID of the fill that {@code report} cancels, or 0. */
     public static long getExecRefId(ReportDecoder report) {
         return report.execType() == EXEC_TYPE_TRADE_CANCEL
                 ? report.buffer().getLong(findField(report) + EXEC_REF_ID_OFFSET, LITTLE_ENDIAN)
                 : 0;
+    }
+
+    private static boolean hasField(ReportDecoder report) {
+        return isTradeReport(report.execType())
+                && report.actingVersion() >= ReportDecoder.tradeFieldsSinceVersion()
+                && report.buffer().getByte(findField(report)) != 0;
     }
 
     private static int findField(ReportDecoder report) {

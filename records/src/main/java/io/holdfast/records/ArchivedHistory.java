@@ -6,6 +6,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.ResponseBlocks;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
@@ -255,8 +256,9 @@ final class ArchivedHistory {
         private boolean isReportFor(int sessionId) {
             return report.sessionId() == sessionId
                     || findDropCopy(sessionId)
-                            .filter(session ->
-                                    Messages.isOrderEvent(report) && session.isDropCopyOf(sessions.getOwner(report)))
+                            .filter(session -> Messages.isOrderEvent(report)
+                                    && (!session.isTradesOnly() || TradeFields.isTradeReport(report.execType()))
+                                    && session.isDropCopyOf(sessions.getOwner(report)))
                             .isPresent();
         }
     }

@@ -1,6 +1,9 @@
 package io.holdfast.records;
 
 import io.holdfast.control.CommandException;
+import io.holdfast.control.operator.AuditSource;
+import io.holdfast.control.operator.OpenDayTrades;
+import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradeFields;
@@ -8,6 +11,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.time.LocalDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +19,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code holdfast export}. It streams, so a day of any size takes constant memory. */
-@Command(name = "export", description = "Write the trades or the order events of a closed date to standard output.")
+@Command(
+        name = "export",
+        description = "Write a closed date's trades or order events, or the open day's trades, to standard output.")
 public final class ExportCommand implements Runnable {
 
     private enum Content {
@@ -31,11 +37,10 @@ public final class ExportCommand implements Runnable {
 
     @Option(
             names = "--date",
-            required = true,
             paramLabel = "YYYY-MM-DD",
-            description = "The date of the close.",
+            description = "The date of the close. Without it, the trades since the last close.",
             showDefaultValue = CommandLine.Help.Visibility.NEVER)
-    private LocalDate date = LocalDate.EPOCH;
+    private @Nullable LocalDate date;
 
     @Option(names = "--format", paramLabel = "csv|jsonl", description = "CSV with a header, or JSON Lines.")
     private RowWriter.Format format = RowWriter.Format.CSV;
@@ -45,11 +50,41 @@ public final class ExportCommand implements Runnable {
 
     @Override
     public void run() {
+        if (date != null) {
+            exportDate(date);
+        } else if (content == Content.TRADES && !archiveOptions.hasDirectory() && !archiveOptions.hasLearner()) {
+            archiveOptions.useClient(this::exportOpenDay);
+        } else {
+            throw new IllegalArgumentException("orders, --archive and --learner need --date");
+        }
+    }
+
+    private void exportOpenDay(OperatorClient client) {
+        AuditSource source = new AuditSource(client);
+        OpenDayTrades trades = source.openTrades();
+        // The listing's end is fixed by now, so these include every session in it.
+        SessionIdentities sessions = new SessionIdentities();
+        source.listArchivedSessions().forEach(sessions::addArchivedSession);
+        RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
+        try {
+            for (ReportDecoder report = trades.readNextReport(); report != null; report = trades.readNextReport()) {
+                writer.writeRow(ReportRows.createExportRow(sessions.getOwner(report), report));
+            }
+        } finally {
+            writer.finishOutput();
+        }
+        trades.requireComplete();
+        source.findWarning().ifPresent(warning -> {
+            throw new CommandException(CommandException.UNAVAILABLE, warning);
+        });
+    }
+
+    private void exportDate(LocalDate date) {
         archiveOptions.useArchive(archive -> {
             List<ArchiveFile> files = archive.findDays(date);
             RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
             try {
-                Archive.requireComplete(exportDays(archive, files, writer), date);
+                Archive.requireComplete(exportDays(archive, date, files, writer), date);
             } finally {
                 writer.finishOutput();
             }
@@ -57,7 +92,7 @@ public final class ExportCommand implements Runnable {
         });
     }
 
-    private boolean exportDays(Archive archive, List<ArchiveFile> files, RowWriter writer) {
+    private boolean exportDays(Archive archive, LocalDate date, List<ArchiveFile> files, RowWriter writer) {
         SessionIdentities sessions = new SessionIdentities();
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         ReportDecoder report = new ReportDecoder();

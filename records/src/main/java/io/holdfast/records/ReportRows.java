@@ -12,13 +12,17 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportEncoder;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a report, which the export and the audit trail share. */
 final class ReportRows {
+    private static final byte SIDE_BUY = '1';
+
     /** A JSON string, so that no parser rounds it, and a CSV number. */
     record Price(String text) {
         Price(long units) {
@@ -29,6 +33,15 @@ final class ReportRows {
         @Override
         public String toString() {
             return text;
+        }
+    }
+
+    /** A date that a spreadsheet may read as one, so CSV has it without an apostrophe. */
+    record Date(LocalDate date) {
+        @JsonValue
+        @Override
+        public String toString() {
+            return date.toString();
         }
     }
 
@@ -73,7 +86,24 @@ final class ReportRows {
                 .addValue("last_price", new Price(decoder.lastQuantity() == 0 ? 0 : decoder.lastPrice()))
                 .addValue("average_price", new Price(decoder.averagePrice()))
                 .addValue("regulatory_fields", formatRegulatoryFields(decoder))
-                .addValue("exec_ref_id", TradeFields.getExecRefId(decoder));
+                .addValue("exec_ref_id", TradeFields.getExecRefId(decoder))
+                .addValue("aggressor", findAggressor(decoder))
+                .addValue("trade_date", findTradeDate(decoder));
+    }
+
+    private static @Nullable String findAggressor(ReportDecoder report) {
+        boolean isBuy = report.side() == SIDE_BUY;
+        return switch (TradeFields.getLiquidity(report)) {
+            case TradeFields.REMOVED_LIQUIDITY -> isBuy ? "buy" : "sell";
+            case TradeFields.ADDED_LIQUIDITY -> isBuy ? "sell" : "buy";
+            case TradeFields.AUCTION -> "none";
+            default -> null;
+        };
+    }
+
+    private static @Nullable Date findTradeDate(ReportDecoder report) {
+        int epochDay = TradeFields.getTradeEpochDay(report);
+        return epochDay == TradeFields.NO_TRADE_DATE ? null : new Date(LocalDate.ofEpochDay(epochDay));
     }
 
     /** Joins the fields with {@code |}, and escapes that character and the backslash within a value. */

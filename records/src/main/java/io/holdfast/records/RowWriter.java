@@ -104,6 +104,8 @@ final class RowWriter {
         for (Object cell : cells) {
             if (cell instanceof Number || cell instanceof ReportRows.Price) {
                 generator.writeNumber(cell.toString());
+            } else if (cell instanceof ReportRows.Date) {
+                generator.writeString(cell.toString());
             } else {
                 String text = Objects.toString(cell, "");
                 generator.writeString(interpretedText.reset(text).matches() ? "'" + text : text);

@@ -68,7 +68,8 @@ final class SessionIdentities {
                                 session.fixVersion(),
                                 session.dropCopy() == Flag.TRUE,
                                 session.venueWide() == Flag.TRUE,
-                                session.mifidFields() == Flag.TRUE)));
+                                session.mifidFields() == Flag.TRUE,
+                                session.tradesOnly() == Flag.TRUE)));
     }
 
     /** Tells whether cluster version 4 was surely active at {@code timeNs}. Only from that version has a definition a time. */

@@ -11,7 +11,8 @@ record SessionIdentity(
         FixVersion fixVersion,
         boolean isDropCopy,
         boolean isVenueWide,
-        boolean hasMifidFields) {
+        boolean hasMifidFields,
+        boolean isTradesOnly) {
     /** Creates the identity of a session without MiFID II fields. */
     SessionIdentity(
             String senderCompId,
@@ -20,7 +21,7 @@ record SessionIdentity(
             FixVersion fixVersion,
             boolean isDropCopy,
             boolean isVenueWide) {
-        this(senderCompId, targetCompId, firm, fixVersion, isDropCopy, isVenueWide, false);
+        this(senderCompId, targetCompId, firm, fixVersion, isDropCopy, isVenueWide, false, false);
     }
 
     static SessionIdentity ofDefinition(SessionDefinition session) {
@@ -31,7 +32,8 @@ record SessionIdentity(
                 session.fixVersion(),
                 session.dropCopy(),
                 session.venueWide(),
-                session.mifidFields());
+                session.mifidFields(),
+                session.tradesOnly());
     }
 
     /** Tells whether this session gets copies of the reports of {@code owner}. */

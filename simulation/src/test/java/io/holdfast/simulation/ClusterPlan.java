@@ -102,7 +102,8 @@ record ClusterPlan(
                 limits,
                 /* statusMessages= */ false,
                 /* venueWide= */ dropCopy && index % 3 == 2,
-                /* mifidFields= */ false);
+                /* mifidFields= */ false,
+                /* tradesOnly= */ false);
     }
 
     static List<InstrumentDefinition> createInstruments(int count) {

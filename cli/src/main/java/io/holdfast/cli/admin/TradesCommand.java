@@ -9,7 +9,7 @@ import io.holdfast.control.operator.Requests;
 import io.holdfast.control.operator.Trade;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code holdfast trades}. */
@@ -25,13 +25,14 @@ public final class TradesCommand {
                 showDefaultValue = CommandLine.Help.Visibility.NEVER)
         private long tradeId;
 
-        @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "For the history.")
-        private String reason = "";
+        @Mixin
+        private final ReasonOption reasonOption = new ReasonOption();
 
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
-            if (!reason.matches("[ -~]{1,200}")) {
-                throw new IllegalArgumentException("--reason must have 1 to 200 printable ASCII characters");
+            String reason = reasonOption.getReason();
+            if (reason.isBlank()) {
+                throw new IllegalArgumentException("trades cancel needs --reason");
             }
             String description = "the cancel of trade " + tradeId;
             client.refuseReadOnlyRole(description);

@@ -26,6 +26,7 @@ public final class SessionsFile {
                     "reset_at_end_of_day",
                     "status_messages",
                     "mifid_fields",
+                    "trades_only",
                     "self_trade_prevention",
                     "max_orders_per_second",
                     "max_cancels_per_second",
@@ -114,6 +115,7 @@ public final class SessionsFile {
         CsvFormat.putOptional(row, "reset_at_end_of_day", session.resetAtEndOfDay(), false);
         CsvFormat.putOptional(row, "status_messages", session.statusMessages(), false);
         CsvFormat.putOptional(row, "mifid_fields", session.mifidFields(), false);
+        CsvFormat.putOptional(row, "trades_only", session.tradesOnly(), false);
         CsvFormat.putOptional(
                 row, "self_trade_prevention", findKey(SELF_TRADE_POLICIES, session.selfTradePolicy()), "none");
         CsvFormat.putOptional(row, "max_orders_per_second", limits.maxOrdersPerSecond(), 0);
@@ -144,6 +146,11 @@ public final class SessionsFile {
             throw row.createError(
                     "mifid_fields", "mifid_fields is true; expected false for FIX.4.2, which has no Parties");
         }
+        boolean tradesOnly = row.getBoolean("trades_only", false);
+        if (tradesOnly && dropCopy == DropCopyScope.NONE) {
+            throw row.createError(
+                    "trades_only", "trades_only is true; expected false for a session that is no drop copy");
+        }
         return new SessionDefinition(
                 row.getName("sender_comp_id", MAX_NAME_LENGTH),
                 row.getName("target_comp_id", MAX_NAME_LENGTH),
@@ -164,7 +171,8 @@ public final class SessionsFile {
                         row.getLong("max_order_notional", 0, MAX_LIMIT, 0)),
                 row.getBoolean("status_messages", false),
                 dropCopy == DropCopyScope.VENUE,
-                mifidFields);
+                mifidFields,
+                tradesOnly);
     }
 
     static PasswordHash parsePasswordHash(Fields row) {

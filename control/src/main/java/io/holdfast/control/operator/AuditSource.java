@@ -79,6 +79,10 @@ public final class AuditSource {
         return Messages.splitItems(new UnsafeBuffer(items, 0, length));
     }
 
+    public OpenDayTrades openTrades() {
+        return new OpenDayTrades(client, matcher, 0);
+    }
+
     public Stream<DirectBuffer> listFailoverDelays() {
         return streamItems(Requests::createListFailoverDelays);
     }

@@ -54,7 +54,8 @@ public final class ArchivedSessions {
                 .timeNs(timeNs)
                 .numberedReportIndex(numberedReportIndex)
                 .endRunIndex((int) endRunIndex)
-                .mifidFields(Messages.toFlag(definition.mifidFields() == Flag.TRUE));
+                .mifidFields(Messages.toFlag(definition.mifidFields() == Flag.TRUE))
+                .tradesOnly(Messages.toFlag(definition.tradesOnly() == Flag.TRUE));
         encoder.limit(encoder.offset()
                 + version.pinLayout(
                         item,

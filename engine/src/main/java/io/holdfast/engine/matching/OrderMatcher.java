@@ -5,6 +5,7 @@ import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 
@@ -228,20 +229,20 @@ final class OrderMatcher {
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
         state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
-        fillOrder(taker.sessionId, taker.order, tradeId, quantity, price);
-        fillOrder(makerSessionId, maker, tradeId, quantity, price);
+        fillOrder(taker.sessionId, taker.order, tradeId, quantity, price, TradeFields.REMOVED_LIQUIDITY);
+        fillOrder(makerSessionId, maker, tradeId, quantity, price, TradeFields.ADDED_LIQUIDITY);
         if (!orders.isOpen(taker.order)) {
             taker.order = 0;
         }
     }
 
-    private void fillOrder(int sessionId, int order, long tradeId, int quantity, long price) {
+    private void fillOrder(int sessionId, int order, long tradeId, int quantity, long price, byte liquidity) {
         orders.addFill(order, quantity, price);
         state.firms.addFill(sessionId, order, quantity);
         if (orders.getLeavesQuantity(order) == 0) {
             closer.closeOrder(sessionId, order, FixCodes.STATUS_FILLED, Reason.NONE);
         }
-        reports.reportFill(order, tradeId, quantity, price);
+        reports.reportFill(order, tradeId, quantity, price, liquidity);
     }
 
     private void preventSelfTrade(int makerSessionId, int maker) {

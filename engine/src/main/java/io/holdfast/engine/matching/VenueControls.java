@@ -27,6 +27,11 @@ public final class VenueControls {
         }
     }
 
+    /** Must precede the commands of each entry. */
+    public void setTradeEpochDay(int epochDay) {
+        state.hours.setTradeEpochDay(epochDay);
+    }
+
     /** Closes the venue until {@link #resumeTrading}, whatever the calendar says. Every later ID exceeds {@code lastUsedId}. */
     public void suspendTrading(long lastEntryTimeNs, long lastUsedId) {
         state.counters.raiseIds(lastUsedId);

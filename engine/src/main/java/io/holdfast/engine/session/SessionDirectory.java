@@ -12,6 +12,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.SessionDefinitionEncoder;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ public final class SessionDirectory {
     private final DropCopyIndex allDropCopies = new DropCopyIndex();
     private final DropCopyIndex enabledDropCopies = new DropCopyIndex();
     private final IntArrayList venueDropCopies = new IntArrayList();
+    private final BitSet tradesOnlyCopies = new BitSet();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[MAX_DEFINITION_LENGTH]);
     private final DefineSessionDecoder decoder = new DefineSessionDecoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -142,6 +144,11 @@ public final class SessionDirectory {
         return rows.getFlag(sessionId, IS_DROP_COPY);
     }
 
+    /** Tells whether a drop copy gets only the reports of trades. */
+    public boolean isTradesOnly(int sessionId) {
+        return tradesOnlyCopies.get(sessionId) && activeVersion.isAtLeast(ClusterVersion.V5);
+    }
+
     /** Returns the sessions that get copies of the reports of {@code sessionId}. Version 1 skipped disabled ones. */
     public IntArrayList getDropCopySessions(int sessionId) {
         DropCopyIndex index = activeVersion.isAtLeast(ClusterVersion.V2) ? allDropCopies : enabledDropCopies;
@@ -234,6 +241,7 @@ public final class SessionDirectory {
         directoryVersion = Math.max(directoryVersion, getVersion(sessionId));
         if (isDropCopy(sessionId)) {
             allDropCopies.addSession(getFirmId(sessionId), sessionId);
+            tradesOnlyCopies.set(sessionId, readDefinition(sessionId).tradesOnly() == Flag.TRUE);
             if (readDefinition(sessionId).venueWide() == Flag.TRUE) {
                 venueDropCopies.addInt(sessionId);
                 // As in DropCopyIndex, the order must not depend on whether a snapshot was restored.

@@ -85,7 +85,9 @@ public final class StateLayout {
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "feed.session");
         addRegions(new Region(1, ClusterVersion.V5), "matching.commandResults matching.symbolBarriers.latest");
-        addRegions(new Region(1, ClusterVersion.V5), "matching.cancelledTrades matching.tradeIndex");
+        addRegions(
+                new Region(1, ClusterVersion.V5),
+                "matching.cancelledTrades matching.tradeIndex venue.close-date-shift");
         addRegions(new Region(1, ClusterVersion.V5), """
                 history.header history.sessions history.restored history.shadowed-clordids
                 history.index history.index.pages history.index.pending

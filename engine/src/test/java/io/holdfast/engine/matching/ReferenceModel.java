@@ -322,7 +322,7 @@ final class ReferenceModel {
                 order.filledQuantity += fill.quantity();
                 order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
                 order.status = order.filledQuantity == order.quantity ? '2' : '1';
-                addUnsolicitedReport(order, 'F', fill);
+                addUnsolicitedReport(order, 'F', isVersion5 ? fill.withLiquidity(order == taker ? 2 : 1) : fill);
             }
             restingOrders.removeIf(order -> !order.isOpen());
             return;

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
@@ -24,8 +25,16 @@ public record TestReport(
         String account,
         String attributes) {
 
-    record Fill(long tradeId, long quantity, long price) {
+    record Fill(long tradeId, long quantity, long price, int liquidity) {
         static final Fill NONE = new Fill(0, 0, 0);
+
+        Fill(long tradeId, long quantity, long price) {
+            this(tradeId, quantity, price, TradeFields.NO_LIQUIDITY);
+        }
+
+        Fill withLiquidity(int newLiquidity) {
+            return new Fill(tradeId, quantity, price, newLiquidity);
+        }
     }
 
     public record OrderState(
@@ -63,7 +72,7 @@ public record TestReport(
                 (char) report.execType(),
                 report.reason(),
                 report.lastInResponse() == Flag.TRUE,
-                new Fill(report.tradeId(), report.lastQuantity(), report.lastPrice()),
+                new Fill(report.tradeId(), report.lastQuantity(), report.lastPrice(), TradeFields.getLiquidity(report)),
                 new OrderState(
                         orderId,
                         (char) report.ordStatus(),

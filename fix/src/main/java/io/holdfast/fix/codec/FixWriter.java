@@ -28,6 +28,10 @@ public final class FixWriter {
     private static final long[] TAG_PREFIXES = createTagPrefixes();
 
     private final TimestampEncoder timestampEncoder = new TimestampEncoder();
+
+    /** Has a cache of its own, since a trade date need not be today. */
+    private final TimestampEncoder dateEncoder = new TimestampEncoder();
+
     private final byte[] bytes = new byte[BODY_OFFSET + MAX_ENCODED_LENGTH + Bytes.PADDING];
     private final UnsafeBuffer stagingBuffer = new UnsafeBuffer(bytes);
     private MutableDirectBuffer targetBuffer = new UnsafeBuffer(new byte[0]);
@@ -92,6 +96,13 @@ public final class FixWriter {
         int index = beginField(tag);
         timestampEncoder.encodeTimestamp(bytes, index, timeNs);
         endField(index + TimestampEncoder.ENCODED_LENGTH);
+    }
+
+    /** Writes a LocalMktDate. */
+    public void putDate(int tag, int epochDay) {
+        int index = beginField(tag);
+        dateEncoder.encodeDate(bytes, index, epochDay);
+        endField(index + TimestampEncoder.DATE_LENGTH);
     }
 
     /** Writes the two halves of a UTCTimestamp as a UTCDateOnly and a UTCTimeOnly. */

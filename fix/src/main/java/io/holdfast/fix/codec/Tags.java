@@ -44,6 +44,7 @@ public final class Tags {
     public static final int TIME_IN_FORCE = 59;
     public static final int TRANSACT_TIME = 60;
     public static final int SETTL_TYPE = 63;
+    public static final int TRADE_DATE = 75;
     public static final int EXEC_BROKER = 76;
     public static final int SIGNATURE = 89;
     public static final int SIGNATURE_LENGTH = 93;
@@ -137,6 +138,7 @@ public final class Tags {
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int NO_PARTY_SUB_IDS = 802;
     public static final int PARTY_SUB_ID_TYPE = 803;
+    public static final int LAST_LIQUIDITY_IND = 851;
     public static final int QTY_TYPE = 854;
     public static final int LAST_FRAGMENT = 893;
     public static final int LAST_RPT_REQUESTED = 912;

@@ -28,6 +28,13 @@ final class TimestampEncoder {
                 bytes, offset + 17, '.' | ('0' + milliseconds / 100) << 8 | encodeDigitPair(milliseconds % 100, 2));
     }
 
+    void encodeDate(byte[] bytes, int offset, int epochDay) {
+        if (epochDay != cachedEpochDay) {
+            cacheSecond(epochDay * 86_400L);
+        }
+        Bytes.putWord(bytes, offset, dateWord);
+    }
+
     private void cacheSecond(long epochSecond) {
         cachedEpochSecond = epochSecond;
         int second = Math.floorMod(epochSecond, 86_400);

@@ -164,6 +164,18 @@ final class ExecutionReportWriter {
         if (version != FixVersion.FIX_4_2) {
             writer.putLong(Tags.SECONDARY_EXEC_ID, report.tradeId());
         }
+        byte liquidity = TradeFields.getLiquidity(report);
+        // FIX 4.2 lacks the field, and FIX 4.4 the value for an auction.
+        if (liquidity != TradeFields.NO_LIQUIDITY
+                && (liquidity == TradeFields.AUCTION
+                        ? version == FixVersion.FIX_5_0_SP2
+                        : version != FixVersion.FIX_4_2)) {
+            writer.putLong(Tags.LAST_LIQUIDITY_IND, liquidity);
+        }
+        int tradeEpochDay = TradeFields.getTradeEpochDay(report);
+        if (tradeEpochDay != TradeFields.NO_TRADE_DATE) {
+            writer.putDate(Tags.TRADE_DATE, tradeEpochDay);
+        }
         if (report.execType() == TRADE_CANCEL) {
             writer.putLong(Tags.EXEC_REF_ID, TradeFields.getExecRefId(report));
         }

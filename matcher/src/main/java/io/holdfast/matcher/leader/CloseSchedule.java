@@ -4,7 +4,9 @@ import io.holdfast.config.TradingDay;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.engine.DayCloser;
 import io.holdfast.engine.Engine;
+import io.holdfast.engine.archive.ClosedDays;
 import io.holdfast.platform.Clock;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -23,6 +25,7 @@ final class CloseSchedule {
     private final long processStartNs;
     private long dayStartNs = Long.MIN_VALUE;
     private long dayEndNs = DayCloser.NEVER;
+    private long tradeEpochDay;
 
     CloseSchedule(@Nullable TradingDay tradingDay, Engine engine, LongSupplier agreedTimeNs, Clock clock) {
         this.clock = clock;
@@ -39,8 +42,12 @@ final class CloseSchedule {
         if (tradingDay != null && dayStartNs != closer.getLastCloseTimeNs()) {
             dayStartNs = closer.getLastCloseTimeNs();
             dayEndNs = tradingDay.getNextCloseNs(dayStartNs);
+            tradeEpochDay =
+                    ClosedDays.toTradingDate(dayEndNs, tradingDay.timeZone()).toEpochDay();
         }
-        return hasCommittedFingerprint() && closer.getNextCloseTimeNs() == dayEndNs;
+        return hasCommittedFingerprint()
+                && closer.getNextCloseTimeNs() == dayEndNs
+                && (tradingDay == null || !hasTradeDates() || closer.getTradeEpochDay(dayStartNs) == tradeEpochDay);
     }
 
     /**
@@ -76,11 +83,18 @@ final class CloseSchedule {
         long[] anchorsNs = tradingDay == null
                 ? new long[length]
                 : tradingDay.listCloseAnchorsNs(startNs - ANCHOR_LOOKBACK_NS, length);
-        command.scheduleFingerprint(fingerprint).configTimeNs(computeConfigTimeNs(epochNs));
+        command.scheduleFingerprint(fingerprint)
+                .configTimeNs(computeConfigTimeNs(epochNs))
+                .closeDateShiftS(
+                        tradingDay == null ? 0 : tradingDay.computeDateShiftS(tradingDay.getNextCloseNs(startNs)));
         for (int index = 0; index < length; index++) {
             command.closeAnchorsNs(index, anchorsNs[index]);
         }
         return true;
+    }
+
+    private boolean hasTradeDates() {
+        return engine.getActiveVersion() >= ClusterVersion.V5;
     }
 
     private long computeConfigTimeNs(long epochNs) {

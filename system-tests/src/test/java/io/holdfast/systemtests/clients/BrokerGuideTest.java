@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows docs/broker-guide.md, with its own samples and the files that it names. */
 class BrokerGuideTest {
     private static final Set<Integer> HEADER_TAGS = Set.of(8, 9, 10, 34, 49, 52, 56);
-    private static final Set<Integer> VARIABLE_TAGS = Set.of(9, 10, 17, 37, 52, 56, 60, 527);
+    private static final Set<Integer> VARIABLE_TAGS = Set.of(9, 10, 17, 37, 52, 56, 60, 75, 527);
 
     @TempDir
     private Path directory;

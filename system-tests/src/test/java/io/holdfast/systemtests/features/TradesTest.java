@@ -10,11 +10,13 @@ import io.holdfast.config.FeedEntry;
 import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
 import io.holdfast.systemtests.clients.QuickFixJavaEngine;
 import io.holdfast.systemtests.clients.StockEngine;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -102,11 +104,55 @@ class TradesTest {
                     .assertExitCode(4);
             assertThat(runCommand(cluster, "export", "trades", "--date", date, "--format", "jsonl")
                             .parseJsonLines())
-                    .filteredOn(row -> row.get("exec_type").asText().equals("H"))
+                    .filteredOn(row -> row.get("exec_type").asText().equals("H")
+                            && row.get("symbol").asText().equals(symbol))
                     .map(row -> row.get("trade_id") + " " + row.get("exec_ref_id"))
                     .containsExactly(tradeId + " " + fill.getValue(17), tradeId + " " + sellExecId);
             runCommand(cluster, "export", "orders", "--date", date).assertExitCode(0);
         }
+    }
+
+    @Test
+    void fillsHaveLiquidityFlagAndTradeDateAndAreExportedDuringTheDayAfterLeaderKill() throws Exception {
+        StockEngine seller = startEngine(cluster.addSession());
+        StockEngine buyer = startEngine(cluster.addSession("begin_string=FIXT.1.1"));
+        StockEngine oldBuyer = startEngine(cluster.addSession("begin_string=FIX.4.2"));
+        TestSession clearingSession = cluster.addSession("drop_copy=venue", "trades_only=true");
+        StockEngine clearing = startEngine(clearingSession);
+        seller.expectResponse(formatSell("S", symbol, 10, "10"), "150=0");
+        buyer.expectResponse(formatBuy("B", symbol, 4, "10"), "150=0");
+        ReceivedMessage fill = buyer.expectMessage("150=F|851=2");
+        String tradeDate = fill.getValue(75);
+        seller.expectMessage("150=F|851=1|75=" + tradeDate);
+        cluster.getNodes().killNode(cluster.findLeader());
+        oldBuyer.expectResponse(formatBuy("O", symbol, 6, "10"), "150=0");
+        oldBuyer.expectMessage("150=2|851=|75=" + tradeDate);
+        runCommand(cluster, "trades", "cancel", fill.getValue(527), "--reason", "test")
+                .assertExitCode(0);
+
+        assertThat(fill.getValue(60)).startsWith(tradeDate);
+        for (String fields : List.of("F|11=B|851=2", "F|11=S|851=1", "F|11=O", "F|11=S", "H|11=B|851=", "H|11=S")) {
+            clearing.expectMessage("150=" + fields);
+        }
+        CommandRun export = runCommand(cluster, "export", "trades", "--format", "jsonl");
+        export.assertExitCode(0);
+        assertThat(export.parseJsonLines())
+                .filteredOn(row -> row.get("symbol").asText().equals(symbol))
+                .allMatch(row -> row.get("trade_date").asText().replace("-", "").equals(tradeDate))
+                .map(row -> row.get("exec_type").asText() + " "
+                        + row.get("cl_ord_id").asText() + " "
+                        + row.get("aggressor").asText())
+                .containsExactly("F B buy", "F S buy", "F O buy", "F S buy", "H B null", "H S null");
+        runCommand(cluster, "close-day").assertExitCode(0);
+        assertThat(runCommand(cluster, "export", "trades", "--format", "jsonl").assertExitCode(0))
+                .isEmpty();
+        String date =
+                LocalDate.parse(tradeDate, DateTimeFormatter.BASIC_ISO_DATE).toString();
+        assertThat(runCommand(cluster, "audit", clearingSession.senderCompId(), "--date", date)
+                        .assertExitCode(0)
+                        .lines())
+                .map(line -> line.replaceAll(".*\\|34=(\\d+)\\|.*\\|150=(.)\\|.*", "$1$2"))
+                .containsExactly("2F", "3F", "4F", "5F", "6H", "7H");
     }
 
     @Test

@@ -35,6 +35,9 @@ public final class TradingHours {
     private @Nullable TradingCalendar calendar;
     private boolean isOpen;
 
+    /** Is set before the commands of each entry, so no snapshot needs it. */
+    private int tradeEpochDay;
+
     // The log times for which isOpen is known to hold. After a restore there are none.
     private long checkedNs = Long.MIN_VALUE;
     private long nextChangeNs = TradingCalendar.NEVER;
@@ -63,6 +66,15 @@ public final class TradingHours {
     /** Returns the time from which {@link #advanceTime} has work: the next open or close, or any time after a restore. */
     public long getNextChangeNs() {
         return nextChangeNs;
+    }
+
+    /** Returns the trading date of the open day. */
+    public int getTradeEpochDay() {
+        return tradeEpochDay;
+    }
+
+    public void setTradeEpochDay(int epochDay) {
+        tradeEpochDay = epochDay;
     }
 
     public @Nullable TradingCalendar getCalendar() {

@@ -41,6 +41,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** A fill has its liquidity flag and its trade date. */
+    public boolean hasTradeFields() {
+        return isActive(ClusterVersion.V5);
+    }
+
     /** Finished orders leave the state during the day, so their handles may be reused at any time. */
     public boolean evictsFinishedOrders() {
         return isActive(ClusterVersion.V5);

@@ -104,11 +104,16 @@ final class ReportFields {
         textsEnd = account.encodeShortField(bytes, offset);
     }
 
-    /** Completes the report of a trade's cancel, and passes it to {@code sink}. */
-    void publishTradeCancel(ReportSink sink, int sessionId, Attributes attributes, long execRefId) {
+    /** Like {@link #publishReport}, with the {@link TradeFields}. */
+    void publishTradeReport(
+            ReportSink sink, int sessionId, Attributes attributes, byte liquidity, int tradeEpochDay, long execRefId) {
         ByteArrays.putByte(bytes, MESSAGE_OFFSET + MessageHeaderEncoder.versionEncodingOffset(), ClusterVersion.V5);
         int fieldOffset = attributes.encodeField(bytes, textsEnd) - MESSAGE_OFFSET;
-        sink.onReport(sessionId, buffer, 0, TradeFields.encodeCancelField(buffer, fieldOffset, execRefId));
+        sink.onReport(
+                sessionId,
+                buffer,
+                0,
+                TradeFields.encodeField(buffer, fieldOffset, liquidity, tradeEpochDay, execRefId));
     }
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */

@@ -160,18 +160,22 @@ public final class ReportWriter {
         publishMarketStatus(request, request.symbol);
     }
 
-    public void reportFill(int order, long tradeId, int quantity, long price) {
+    /** {@code liquidity} is one of the values of {@link TradeFields}. */
+    public void reportFill(int order, long tradeId, int quantity, long price, byte liquidity) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_TRADE, Reason.NONE);
         report.setTrade(tradeId, quantity, price);
-        publishUnsolicitedReport(order);
+        if (rules.hasTradeFields()) {
+            publishTradeReport(order, liquidity, 0);
+        } else {
+            publishUnsolicitedReport(order);
+        }
     }
 
     /** {@code execRefId} is the ExecID of the fill. */
     public void reportTradeCancel(int order, long tradeId, int quantity, long price, long execRefId) {
         report.setEvent(RequestType.NONE, 0, TradeFields.EXEC_TYPE_TRADE_CANCEL, Reason.TRADE_CANCELLED);
         report.setTrade(tradeId, quantity, price);
-        report.setExecution(counters.allocateExecId(), timestampNs);
-        report.publishTradeCancel(sink, encodeOwnReport(order, EMPTY_TEXT), orderAttributes, execRefId);
+        publishTradeReport(order, TradeFields.NO_LIQUIDITY, execRefId);
     }
 
     /** Reports that the venue cancelled or expired an order. */
@@ -252,6 +256,17 @@ public final class ReportWriter {
                 orders.getQuantity(order));
         report.setFills(
                 orders.getFilledQuantity(order), orders.getLeavesQuantity(order), orders.getAveragePrice(order));
+    }
+
+    private void publishTradeReport(int order, byte liquidity, long execRefId) {
+        report.setExecution(counters.allocateExecId(), timestampNs);
+        report.publishTradeReport(
+                sink,
+                encodeOwnReport(order, EMPTY_TEXT),
+                orderAttributes,
+                liquidity,
+                hours.getTradeEpochDay(),
+                execRefId);
     }
 
     private void publishUnsolicitedReport(int order) {
