@@ -34,6 +34,10 @@ public final class ClOrdIdMover {
         this.orders = orders;
     }
 
+    public ClOrdIdIndex getIndex() {
+        return index;
+    }
+
     /** Queues the text and the link of {@code clOrdId}. */
     public void prefetchClOrdId(int clOrdId, PrefetchQueue queue) {
         texts.prefetchText(clOrdId, queue);
@@ -61,27 +65,20 @@ public final class ClOrdIdMover {
     }
 
     public void prefetchEntry(EvictedClOrdId evicted, PrefetchQueue queue) {
-        index.lockIndex().prefetchHomeBucket((int) evicted.hash, queue);
+        if (!clOrdIds.isSoleUse(evicted.handle)) {
+            index.lockIndex().prefetchHomeBucket((int) evicted.hash, queue);
+        }
     }
 
     /** Completes {@code evicted}, and frees the ClOrdID. */
     public void evictClOrdId(int sessionId, EvictedClOrdId evicted) {
         int clOrdId = evicted.handle;
-        int hash = (int) evicted.hash;
-        int reusableHash = ClOrdIds.toReusableHash(hash);
         // The index stage's candidates stay valid, because a freed text matches no key.
-        HashIndex entries = index.lockIndex();
-        if (entries.removeHandle(hash, clOrdId)) {
+        if (clOrdIds.isSoleUse(clOrdId)) {
+            index.queueRemoval((int) evicted.hash, clOrdId);
             evicted.use = Use.IN_USE;
-            if (clOrdIds.getOrder(clOrdId) != 0 && entries.findCandidates(hash) != 0) {
-                clOrdIds.markShadowed(clOrdIds.findClOrdId(sessionId, evicted.text, reusableHash), reusableHash);
-            }
-        } else if (entries.removeHandle(reusableHash, clOrdId)) {
-            boolean isShadowed = clOrdIds.isShadowed(clOrdId, reusableHash)
-                    || clOrdIds.getOrder(clOrdIds.findClOrdId(sessionId, evicted.text, hash)) != 0;
-            evicted.use = isShadowed ? Use.SHADOWED : Use.REUSABLE;
         } else {
-            evicted.use = Use.HIDDEN;
+            evicted.use = removeEntry(sessionId, evicted);
         }
         positions.takePosition(clOrdId, evicted);
         chains.clearLink(clOrdId);
@@ -90,15 +87,16 @@ public final class ClOrdIdMover {
 
     /** Stores the ClOrdID again, leading to {@code order} unless that is 0, and returns its handle. */
     public int restoreClOrdId(int sessionId, EvictedClOrdId evicted, int order) {
-        int usedHash = clOrdIds.computeHash(sessionId, evicted.text);
-        int hash = evicted.use == Use.IN_USE ? usedHash : ClOrdIds.toReusableHash(usedHash);
+        int hash = clOrdIds.computeHash(sessionId, evicted.text);
         // A candidate may name the handle that this text had before, which another use of it may take now.
         index.invalidateCandidates();
-        int clOrdId = clOrdIds.addClOrdId(sessionId, evicted.text, hash, order);
+        int clOrdId = evicted.use == Use.IN_USE
+                ? clOrdIds.addClOrdId(sessionId, evicted.text, hash, order)
+                : clOrdIds.addReusableClOrdId(sessionId, evicted.text, hash, order);
         if (evicted.use == Use.HIDDEN) {
             clOrdIds.removeFromIndex(clOrdId);
         } else if (evicted.use == Use.SHADOWED) {
-            clOrdIds.markShadowed(clOrdId, hash);
+            clOrdIds.markShadowed(clOrdId, ClOrdIds.toReusableHash(hash));
         }
         positions.restorePosition(clOrdId, evicted);
         return clOrdId;
@@ -108,6 +106,26 @@ public final class ClOrdIdMover {
     public void onEvictedClOrdIdsReleased() {
         clOrdIds.removeShadowedClOrdIds();
         index.invalidateCandidates();
+    }
+
+    /** Returns what the entry was, if there was any. */
+    private Use removeEntry(int sessionId, EvictedClOrdId evicted) {
+        int clOrdId = evicted.handle;
+        int hash = (int) evicted.hash;
+        int reusableHash = ClOrdIds.toReusableHash(hash);
+        HashIndex entries = index.lockIndex();
+        if (entries.removeHandle(hash, clOrdId)) {
+            if (clOrdIds.getOrder(clOrdId) != 0 && entries.findCandidates(hash) != 0) {
+                clOrdIds.markShadowed(clOrdIds.findClOrdId(sessionId, evicted.text, reusableHash), reusableHash);
+            }
+            return Use.IN_USE;
+        }
+        if (!entries.removeHandle(reusableHash, clOrdId)) {
+            return Use.HIDDEN;
+        }
+        boolean isShadowed = clOrdIds.isShadowed(clOrdId, reusableHash)
+                || clOrdIds.getOrder(clOrdIds.findClOrdId(sessionId, evicted.text, hash)) != 0;
+        return isShadowed ? Use.SHADOWED : Use.REUSABLE;
     }
 
     private void loadClOrdId(int sessionId, int clOrdId, EvictedClOrdId target) {

@@ -62,8 +62,9 @@ public final class ClOrdIdRecorder {
         if (needsPlaceholder) {
             removeEarlierRefusal(request);
         }
-        int hash = isReusable ? ClOrdIds.toReusableHash(request.clOrdIdHash) : request.clOrdIdHash;
-        int clOrdId = clOrdIds.addClOrdId(request.sessionId, request.clOrdId, hash, order);
+        int clOrdId = isReusable
+                ? clOrdIds.addReusableClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order)
+                : clOrdIds.addClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order);
         if (needsPlaceholder && rules.isVersion4Active()) {
             sessionOrders.addFinishedOrder(request.sessionId, orders.createPlaceholder(clOrdId, counters.getDay()));
         }

@@ -120,6 +120,28 @@ public final class ClOrdIds {
 
     /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
     public int addClOrdId(int sessionId, Text text, int hash, int order) {
+        boolean isSoleUse = version.isAtLeast(ClusterVersion.V5)
+                && (!index.mayContain(hash) || findAmongCandidates(sessionId, text, toReusableHash(hash)) == 0);
+        int clOrdId = storeClOrdId(sessionId, text, hash, order);
+        texts.setMarked(clOrdId, isSoleUse);
+        return clOrdId;
+    }
+
+    /** Like {@link #addClOrdId}, with the same {@code hash}. */
+    int addReusableClOrdId(int sessionId, Text text, int hash, int order) {
+        int use = findClOrdId(sessionId, text, hash);
+        if (use != 0) {
+            texts.setMarked(use, false);
+        }
+        return storeClOrdId(sessionId, text, toReusableHash(hash), order);
+    }
+
+    /** Tells, without a lookup, that {@code clOrdId} is in use and that no reusable one has its text. False means nothing. */
+    boolean isSoleUse(int clOrdId) {
+        return texts.isMarked(clOrdId);
+    }
+
+    private int storeClOrdId(int sessionId, Text text, int hash, int order) {
         int clOrdId = texts.addText(sessionId, text, order != 0 ? order : ~counters.getDay());
         index.addHandle(hash, clOrdId);
         countBytes(sessionId, clOrdId, order != 0 && orders.getClOrdId(order) == 0 ? order : 0);
@@ -160,6 +182,7 @@ public final class ClOrdIds {
     /** Hides a ClOrdID from lookups. Its text stays, because a mass status may still report its order. */
     public void removeFromIndex(int clOrdId) {
         int hash = computeHash(texts.getSessionId(clOrdId), texts.loadText(clOrdId, storedText));
+        texts.setMarked(clOrdId, false);
         index.removeHandle(hash, clOrdId);
         index.removeHandle(toReusableHash(hash), clOrdId);
     }

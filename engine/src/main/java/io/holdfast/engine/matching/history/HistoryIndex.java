@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.history;
 
+import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.order.OrderIdTable;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.Text;
@@ -23,14 +24,15 @@ final class HistoryIndex {
     private final OrderIdTable orderIds;
     private final KeyIndex keys;
     private final RecordTable blocks;
-    private final PrefetchQueue queue = new PrefetchQueue(4 * MAX_KEYS_PER_ENTRY);
+    private final ClOrdIdIndex stage;
 
     // The keys of the entry that is being added.
     private final long[] hashes = new long[MAX_KEYS_PER_ENTRY];
     private final int[] records = new int[MAX_KEYS_PER_ENTRY];
     private int keyCount;
 
-    HistoryIndex(StateMemory cacheMemory, HistoryConfig config, HistoryTables tables, OrderIdTable orderIds) {
+    HistoryIndex(StateMemory cacheMemory, HistoryConfig config, HistoryTables tables, OrderIdTable orderIds, ClOrdIdIndex stage) {
+        this.stage = stage;
         this.cacheMemory = cacheMemory;
         this.tables = tables;
         this.orderIds = orderIds;
@@ -40,26 +42,28 @@ final class HistoryIndex {
 
     /** The index must not be used afterwards. */
     void freeMemory() {
+        stage.setEvictedKeys(null);
         cacheMemory.removeRegion(KeyIndex.REGION_NAME);
         cacheMemory.removeRegion(BLOCKS_REGION_NAME);
         orderIds.clearElements();
     }
 
+    /** Only the load may use the result. */
     KeyIndex getKeys() {
         return keys;
+    }
+
+    /** Ends the load: the index stage owns the keys from now on. */
+    void publishKeys() {
+        stage.setEvictedKeys(keys);
     }
 
     /** Adds the {@link IndexEntry} of a new block. */
     void addEntry(ByteCursor entry) {
         readEntry(entry);
         for (int index = 0; index < keyCount; index++) {
-            keys.prefetchHash(hashes[index], KeyIndex.SLOTS_PER_INSERTION, queue);
+            stage.queueEvictedKey(hashes[index], records[index]);
         }
-        queue.readLines();
-        for (int index = 0; index < keyCount; index++) {
-            keys.addEntry(hashes[index], records[index]);
-        }
-        keys.preallocateRows();
     }
 
     /** Like {@link #addEntry}, with {@link KeyIndex#appendEntry}. */
@@ -73,6 +77,7 @@ final class HistoryIndex {
     /** Replaces {@code target} by the records that may hold the key, in the same order on every replica. */
     void findRecords(long hash, IntArrayList target) {
         target.clear();
+        stage.lockIndex();
         keys.findRecords(hash, target);
         if (!target.isEmpty()) {
             target.removeIfInt(tables::isRestored);
@@ -85,6 +90,8 @@ final class HistoryIndex {
             target.clear();
             int record = orderIds.findRecord(orderId);
             if (record != OrderIdTable.NO_RECORD) {
+                // The stage reads the bit that a restore sets.
+                stage.lockIndex();
                 target.addInt(record);
             }
         } else {

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.history;
 
+import io.holdfast.engine.matching.stage.EvictedKeys;
 import io.holdfast.engine.matching.clordid.EvictedClOrdId;
 import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
 
@@ -8,7 +9,7 @@ import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
  * record. An entry depends on no other, so a restart may load them in any order.
  */
 final class IndexEntry {
-    static final int HASH_SIZE = 6;
+    static final int HASH_SIZE = EvictedKeys.HASH_BITS / Byte.SIZE;
 
     /** The block's locator and number, its session's previous block, its first record and its record count. */
     static final int HEADER_SIZE = Long.BYTES + 3 * Integer.BYTES + Short.BYTES;

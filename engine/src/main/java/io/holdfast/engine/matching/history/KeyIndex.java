@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.history;
 
+import io.holdfast.engine.matching.stage.EvictedKeys;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
 import io.holdfast.engine.memory.StateMemory;
@@ -17,12 +18,12 @@ import org.agrona.collections.IntArrayList;
  * entries are sorted by fingerprint, so a miss ends after a few slots, and a shard grows by an eighth in one sequential pass. The
  * shards fill evenly, so their pages are interleaved in one region: row {@code n} holds page {@code n} of each.
  */
-final class KeyIndex {
+final class KeyIndex implements EvictedKeys {
     static final String REGION_NAME = "history.keys";
 
     // The slots that most operations stay within.
-    static final int SLOTS_PER_LOOKUP = 6;
-    static final int SLOTS_PER_INSERTION = 17;
+    private static final int SLOTS_PER_LOOKUP = 6;
+    private static final int SLOTS_PER_INSERTION = 17;
 
     private static final int RECORD_BITS = 31;
     private static final long RECORD_MASK = (1L << RECORD_BITS) - 1;
@@ -41,9 +42,9 @@ final class KeyIndex {
 
     private static final int PREALLOCATION_STEP_SIZE = 128 * 1024;
 
-    private static final int GROWTH_QUEUE_CAPACITY = 256;
+    private static final int QUEUE_CAPACITY = 256;
 
-    private final PrefetchQueue growthQueue = new PrefetchQueue(GROWTH_QUEUE_CAPACITY);
+    private final PrefetchQueue ownQueue = new PrefetchQueue(QUEUE_CAPACITY);
     private final RegionView region;
     private final IntPredicate isObsolete;
     private final int shardMask;
@@ -85,8 +86,39 @@ final class KeyIndex {
         return rowCounts.length;
     }
 
-    /** Queues {@code slotCount} slots from the hash's own slot on. The low 32 bits of {@code hash} suffice. */
-    void prefetchHash(long hash, int slotCount, PrefetchQueue queue) {
+    @Override
+    public void prefetchLookup(long hash, PrefetchQueue queue) {
+        prefetchHash(hash, SLOTS_PER_LOOKUP, queue);
+    }
+
+    @Override
+    public boolean mayContain(long hash) {
+        int shard = toShard(hash);
+        long fingerprint = toFingerprint(hash);
+        int slotCount = rowCounts[shard] * SLOTS_PER_PAGE;
+        for (int slot = toHomeSlot(fingerprint, rowCounts[shard]); slot < slotCount; slot++) {
+            long entry = region.getLong(toAddress(shard, slot));
+            if (entry == 0 || entry >>> RECORD_BITS >= fingerprint) {
+                return entry != 0 && entry >>> RECORD_BITS == fingerprint;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void addKeys(long[] hashes, int[] records, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetchHash(hashes[index], SLOTS_PER_INSERTION, ownQueue);
+        }
+        ownQueue.readLines();
+        for (int index = 0; index < count; index++) {
+            addEntry(hashes[index], records[index]);
+        }
+        preallocateRows();
+    }
+
+    /** Queues {@code slotCount} slots from the hash's own slot on. */
+    private void prefetchHash(long hash, int slotCount, PrefetchQueue queue) {
         int shard = toShard(hash);
         int slot = toHomeSlot(toFingerprint(hash), rowCounts[shard]);
         for (int offset = 0; offset < slotCount - 1; offset += SLOTS_PER_LINE) {
@@ -121,7 +153,7 @@ final class KeyIndex {
     }
 
     /** Takes one small step towards the memory that the next growth needs. */
-    void preallocateRows() {
+    private void preallocateRows() {
         boolean isNearlyFull =
                 totalEntryCount > PREALLOCATION_LOAD * getShardCount() * computeEntryLimit(0, maxRowCount);
         if (preallocatedSize < (isNearlyFull ? toNextRowCount(maxRowCount) : maxRowCount) * rowSize) {
@@ -205,12 +237,12 @@ final class KeyIndex {
     private int readShard(int shard) {
         ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
         for (int slot = 0; slot < rowCounts[shard] * SLOTS_PER_PAGE; slot += SLOTS_PER_LINE) {
-            region.prefetchLine(toAddress(shard, slot), growthQueue);
-            if (slot / SLOTS_PER_LINE % GROWTH_QUEUE_CAPACITY == GROWTH_QUEUE_CAPACITY - 1) {
-                growthQueue.readLines();
+            region.prefetchLine(toAddress(shard, slot), ownQueue);
+            if (slot / SLOTS_PER_LINE % QUEUE_CAPACITY == QUEUE_CAPACITY - 1) {
+                ownQueue.readLines();
             }
         }
-        growthQueue.readLines();
+        ownQueue.readLines();
         int count = 0;
         for (int row = 0; row < rowCounts[shard]; row++) {
             long pointer = region.getReadPointer(toAddress(shard, row * SLOTS_PER_PAGE));

@@ -59,6 +59,8 @@ final class OrderEvictor {
     }
 
     private void prefetchOrders(int sessionId) {
+        sessionOrders.prefetchFinishedOrders(sessionId, queue);
+        queue.readLines();
         int count = 0;
         for (int order = sessionOrders.getLastFinishedOrder(sessionId);
                 order != 0 && count < records.length;

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.history;
 
+import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.clordid.ClOrdIds;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.stage.RequestGroup;
@@ -27,6 +28,7 @@ public final class OrderHistory {
     private final OrderTables state;
     private final HistoryTables tables;
     private final IndexLog log;
+    private final ClOrdIdIndex clOrdIdIndex;
 
     /** Null until the day's first eviction. */
     private @Nullable Day day;
@@ -35,7 +37,7 @@ public final class OrderHistory {
 
     /** The local structures of one day's history. */
     private final class Day {
-        final HistoryIndex index = new HistoryIndex(cacheMemory, config, tables, state.orderIds());
+        final HistoryIndex index = new HistoryIndex(cacheMemory, config, tables, state.orderIds(), clOrdIdIndex);
         final BlockCache blocks = new BlockCache(index, store);
         final BlockWriter writer = new BlockWriter(tables, log, index, store);
         final OrderRestorer restorer = new OrderRestorer(state, tables, index, blocks);
@@ -43,6 +45,12 @@ public final class OrderHistory {
 
         @Nullable
         IndexLoader loader = tables.getBlockCount() == 0 ? null : new IndexLoader(index, log, store);
+
+        Day() {
+            if (loader == null) {
+                index.publishKeys();
+            }
+        }
     }
 
     public OrderHistory(StateMemory memory, HistoryConfig config, HistoryStore store, OrderTables state) {
@@ -50,6 +58,7 @@ public final class OrderHistory {
         this.config = config;
         this.store = store;
         this.state = state;
+        clOrdIdIndex = state.clOrdIdMover().getIndex();
         tables = new HistoryTables(memory);
         log = new IndexLog(memory, store, config.blocksPerFlush());
         day = tables.getBlockCount() == 0 ? null : new Day();
@@ -76,6 +85,7 @@ public final class OrderHistory {
         }
         if (day.loader.continueLoading()) {
             day.loader = null;
+            day.index.publishKeys();
         }
         return day.loader != null && day.loader.isReading() ? 0 : 1;
     }
@@ -100,12 +110,6 @@ public final class OrderHistory {
 
     public void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
         tables.prefetchSessions(group.getSessionIds(), group.getSize(), queue);
-        if (day != null) {
-            KeyIndex keys = day.index.getKeys();
-            for (int index = 0; index < group.getSize(); index++) {
-                keys.prefetchHash(group.getClOrdIdHash(index), KeyIndex.SLOTS_PER_LOOKUP, queue);
-            }
-        }
     }
 
     /** Restores every order that the resolver may look up for {@code request}. Returns false if it must be called again. */
@@ -115,9 +119,10 @@ public final class OrderHistory {
         }
         int sessionId = request.sessionId;
         return day.loader == null
-                && day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId)
+                && (!clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
+ || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
                 && (!request.isAmendment()
-                        || namesOpenOrder(request)
+                        || namesOrderInState(request)
                         || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
                 && (request.type == RequestType.STATUS
                         || !request.origClOrdId.isEmpty()
@@ -126,14 +131,13 @@ public final class OrderHistory {
     }
 
     /** A request in order then looks for no reusable ClOrdID of that text, which is all that the history could hold. */
-    private boolean namesOpenOrder(Request request) {
+    private boolean namesOrderInState(Request request) {
         if (request.isHeld || request.isPossDup || request.maxOrderId != Long.MAX_VALUE) {
             return false;
         }
         ClOrdIds clOrdIds = state.clOrdIds();
-        int order = clOrdIds.getOrder(
-                clOrdIds.findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash));
-        return order != 0 && state.orders().isOpen(order);
+        int clOrdId = clOrdIds.findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
+        return clOrdIds.getOrder(clOrdId) != 0 && !clOrdIds.isReleased(clOrdId);
     }
 
     /** Starts the reads for the ClOrdIDs of a later request. Requires a history that is not loading, as the next three do. */

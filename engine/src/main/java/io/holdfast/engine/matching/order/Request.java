@@ -83,6 +83,9 @@ public final class Request {
     public int clOrdIdHash;
     public int origClOrdIdHash;
 
+    /** Its low half is {@link #clOrdIdHash}. */
+    public long clOrdIdLongHash;
+
     private byte[] messageCopy = {};
 
     public Request() {}
@@ -147,7 +150,8 @@ public final class Request {
     }
 
     public void computeHashes(long hashSeed) {
-        clOrdIdHash = clOrdId.computeHash(hashSeed, sessionId);
+        clOrdIdLongHash = clOrdId.computeLongHash(hashSeed, sessionId);
+        clOrdIdHash = (int) clOrdIdLongHash;
         origClOrdIdHash = isAmendment() ? origClOrdId.computeHash(hashSeed, sessionId) : clOrdIdHash;
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.order;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import static io.holdfast.engine.matching.order.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.order.Orders.PREVIOUS_IN_SESSION;
 import static io.holdfast.engine.matching.order.SessionRecord.FIRST_ORDER;
@@ -22,6 +23,7 @@ public final class SessionOrders extends RecordTable {
 
     private final Orders orders;
     private final Counters counters;
+    private final RecentOrders recentOrders = new RecentOrders();
 
     public SessionOrders(StateMemory memory, Orders orders, Counters counters) {
         super(memory, SessionRecord.REGION_NAME, SessionRecord.SIZE);
@@ -68,6 +70,12 @@ public final class SessionOrders extends RecordTable {
     public void addFinishedOrder(int sessionId, int order) {
         orders.setLink(order, PREVIOUS_IN_SESSION, getLastFinishedOrder(sessionId));
         putInt(sessionId, LAST_FINISHED_ORDER, order);
+        recentOrders.addOrder(sessionId, order);
+    }
+
+    /** Queues the start of the session's finished list, whose walk would otherwise miss the cache once for each order. */
+    public void prefetchFinishedOrders(int sessionId, PrefetchQueue queue) {
+        recentOrders.drainOrders(sessionId, orders, queue);
     }
 
     /** Lists the orders that finished today before the list was kept. */

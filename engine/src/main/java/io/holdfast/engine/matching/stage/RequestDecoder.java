@@ -59,11 +59,11 @@ public final class RequestDecoder {
         group.hasHeldRequest |= offset != orderOffset;
         request.computeHashes(hashSeed);
         if (request.refusal == Reason.BUSINESS_REJECTED) {
-            group.addRequest(offset, request.sessionId, 0, request.clOrdIdHash, request.origClOrdIdHash);
+            group.addRequest(offset, request.sessionId, 0, request.clOrdIdLongHash, request.origClOrdIdHash);
             return;
         }
         int slot = symbols.findSlot(request.symbol);
-        group.addRequest(offset, request.sessionId, symbols.getId(slot), request.clOrdIdHash, request.origClOrdIdHash);
+        group.addRequest(offset, request.sessionId, symbols.getId(slot), request.clOrdIdLongHash, request.origClOrdIdHash);
         if (symbols.getId(slot) != 0
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
             group.bookVisits.addVisit(request, symbols.getValue(slot, BOOKS), symbols.getValue(slot, TICK_SIZE));

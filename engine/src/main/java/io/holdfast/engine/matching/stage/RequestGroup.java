@@ -23,6 +23,7 @@ public final class RequestGroup {
     private final int[] sessionIds;
     private final int[] recordSessionIds;
     private final int[] fields;
+    private final long[] clOrdIdHashes;
 
     // Written by the decode stage.
     public final BookVisits bookVisits;
@@ -33,14 +34,15 @@ public final class RequestGroup {
     boolean hasHeldRequest;
     public boolean hasFinalHashes;
 
-    // Written by the index stage: two results of HashIndex.findCandidates for each request, the ClOrdIDs that the
-    // amendments
-    // probably name, and how many changes of the index all these reflect.
+    // Written by the index stage: two results of HashIndex.findCandidates for each request, whether its ClOrdID may
+    // have been evicted, the ClOrdIDs that the amendments probably name, and how many changes all these reflect.
     final long[] candidates;
+    final boolean[] mayBeEvicted;
     public final int[] targetClOrdIds;
     public int targetCount;
-    long insertionCount;
-    long removalCount;
+    long changeCount;
+    long evictedKeyCount;
+    long invalidationCount;
 
     RequestGroup(int capacity) {
         sessionIds = new int[capacity];
@@ -48,6 +50,8 @@ public final class RequestGroup {
         fields = new int[capacity * FIELD_COUNT];
         bookVisits = new BookVisits(capacity);
         candidates = new long[2 * capacity];
+        clOrdIdHashes = new long[capacity];
+        mayBeEvicted = new boolean[capacity];
         targetClOrdIds = new int[capacity];
     }
 
@@ -101,15 +105,20 @@ public final class RequestGroup {
         return fields[index * FIELD_COUNT + CL_ORD_ID_HASH];
     }
 
+    long getClOrdIdLongHash(int index) {
+        return clOrdIdHashes[index];
+    }
+
     /** Equals {@link #getClOrdIdHash} unless the order is an amendment. */
     int getOrigClOrdIdHash(int index) {
         return fields[index * FIELD_COUNT + ORIG_CL_ORD_ID_HASH];
     }
 
-    void addRequest(int offset, int sessionId, int instrumentIndex, int clOrdIdHash, int origClOrdIdHash) {
+    void addRequest(int offset, int sessionId, int instrumentIndex, long clOrdIdHash, int origClOrdIdHash) {
         fields[size * FIELD_COUNT + OFFSET] = offset;
         fields[size * FIELD_COUNT + INSTRUMENT_INDEX] = instrumentIndex;
-        fields[size * FIELD_COUNT + CL_ORD_ID_HASH] = clOrdIdHash;
+        fields[size * FIELD_COUNT + CL_ORD_ID_HASH] = (int) clOrdIdHash;
+        clOrdIdHashes[size] = clOrdIdHash;
         fields[size * FIELD_COUNT + ORIG_CL_ORD_ID_HASH] = origClOrdIdHash;
         sessionIds[size++] = sessionId;
     }
@@ -117,6 +126,7 @@ public final class RequestGroup {
     public void loadRequest(int index, Instruments instruments, Request request) {
         request.hasFinalHashes = hasFinalHashes;
         request.clOrdIdHash = getClOrdIdHash(index);
+        request.clOrdIdLongHash = getClOrdIdLongHash(index);
         request.origClOrdIdHash = getOrigClOrdIdHash(index);
         request.decodeRequest(bytes, getOffset(index));
         request.instrument = instruments.findInstrument(request.symbol);
@@ -137,6 +147,7 @@ public final class RequestGroup {
         long sum = 0;
         for (int index = 0; index < size; index += BitUtil.CACHE_LINE_LENGTH / (FIELD_COUNT * Integer.BYTES)) {
             sum += candidates[2 * index] + getOffset(index) + sessionIds[index] + targetClOrdIds[index];
+            sum += clOrdIdHashes[index] + (mayBeEvicted[index] ? 1 : 0);
         }
         for (int index = 0; index < size; index++) {
             sum += bytes[getOffset(index)] + bytes[getOffset(index) + BitUtil.CACHE_LINE_LENGTH];

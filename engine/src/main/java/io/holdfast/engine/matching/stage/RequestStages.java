@@ -69,7 +69,7 @@ public final class RequestStages {
         }
     }
 
-    /** Applies the queued insertions, and keeps the index until the next group or {@link #releaseIndex}. */
+    /** Applies the queued changes, and keeps the index until the next group or {@link #releaseIndex}. */
     public void lockIndex() {
         clOrdIdIndex.lockIndex();
     }

@@ -75,7 +75,7 @@ public final class HashIndex {
     }
 
     public static long toEntry(int hash, int handle) {
-        return (long) hash << Integer.SIZE | handle;
+        return (long) hash << Integer.SIZE | Integer.toUnsignedLong(handle);
     }
 
     public static int getHash(long entry) {

@@ -15,6 +15,9 @@ public final class TextPool extends RecordTable {
     private static final int LENGTH_BITS = 6;
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
+    /** In the field of the session and the length. */
+    private static final int MARK_FLAG = Integer.MIN_VALUE;
+
     /** The highest session ID that fits in a header. */
     public static final int MAX_SESSION_ID = Integer.MAX_VALUE >>> LENGTH_BITS;
 
@@ -85,7 +88,7 @@ public final class TextPool extends RecordTable {
     /** Tells whether {@code handle} holds {@code text} for {@code sessionId}. */
     public boolean holdsText(int handle, int sessionId, Text text) {
         long pointer = getReadPointer((long) handle * Long.BYTES);
-        return UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) == (sessionId << LENGTH_BITS | text.length)
+        return (UnsafeApi.getInt(pointer + SESSION_AND_LENGTH) & ~MARK_FLAG) == (sessionId << LENGTH_BITS | text.length)
                 && ((loadWord(pointer, text, 0) ^ text.word0)
                                 | (loadWord(pointer, text, 1) ^ text.word1)
                                 | (loadWord(pointer, text, 2) ^ text.word2)
@@ -100,7 +103,18 @@ public final class TextPool extends RecordTable {
     }
 
     public int getSessionId(int handle) {
-        return getInt(handle, SESSION_AND_LENGTH) >>> LENGTH_BITS;
+        return (getInt(handle, SESSION_AND_LENGTH) & ~MARK_FLAG) >>> LENGTH_BITS;
+    }
+
+    /** Each text has one bit for its user, which is clear in a new one. Release 0.3.0 cannot read a text that has it set. */
+    public boolean isMarked(int handle) {
+        return getInt(handle, SESSION_AND_LENGTH) < 0;
+    }
+
+    public void setMarked(int handle, boolean isMarked) {
+        if (isMarked != isMarked(handle)) {
+            putInt(handle, SESSION_AND_LENGTH, getInt(handle, SESSION_AND_LENGTH) ^ MARK_FLAG);
+        }
     }
 
     /** Returns the handle after {@code handle}, free or not, or 0 at the end. Handle 0 starts the iteration. */
