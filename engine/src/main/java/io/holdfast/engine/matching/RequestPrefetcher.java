@@ -117,7 +117,7 @@ final class RequestPrefetcher {
         state.clOrdIds.prefetchSessions(group.getSessionIds(), group.size, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         state.history.prefetchGroup(group, queue);
-        orders.prefetchNewOrders(group.size / 2 + 1, queue);
+        orders.prefetchNewRecords(group.size / 2 + 1, queue);
     }
 
     private void startTargetChains(RequestGroup group, PrefetchQueue queue) {

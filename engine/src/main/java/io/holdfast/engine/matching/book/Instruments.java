@@ -77,7 +77,17 @@ public final class Instruments {
     }
 
     public @Nullable Instrument findInstrument(Text symbol) {
-        Instrument instrument = symbols.findInstrument(symbol);
+        return hideIfLost(symbols.findInstrument(symbol));
+    }
+
+    /** Saves the lookup if the first {@code definitionCount} definitions, which gave {@code symbol} the {@code index}, are all. */
+    public @Nullable Instrument findInstrument(Text symbol, int index, long definitionCount) {
+        return index != 0 && definitionCount == symbols.getPutCount()
+                ? hideIfLost(symbols.getInstrument(index))
+                : findInstrument(symbol);
+    }
+
+    private @Nullable Instrument hideIfLost(@Nullable Instrument instrument) {
         return instrument != null && symbolLoss.isLost(instrument, getCount()) ? null : instrument;
     }
 

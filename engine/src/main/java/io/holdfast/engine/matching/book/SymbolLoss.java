@@ -42,8 +42,8 @@ final class SymbolLoss {
 
     /** Tells whether a lookup must miss {@code instrument}. The table grew with instrument 2, 3, 5, 9, 17 and so on. */
     boolean isLost(Instrument instrument, int instrumentCount) {
-        return instrument.symbol().getLength() > Long.BYTES
-                && isLossy()
+        return isLossy()
+                && instrument.symbol().getLength() > Long.BYTES
                 && instrumentCount > 1
                 && instrument.index() <= Integer.highestOneBit(instrumentCount - 1) + 1;
     }

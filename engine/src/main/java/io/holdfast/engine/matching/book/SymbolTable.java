@@ -18,6 +18,11 @@ final class SymbolTable {
     private final BitSet supersededIndexes = new BitSet();
 
     private int count;
+    private long putCount;
+
+    long getPutCount() {
+        return putCount;
+    }
 
     int getCount() {
         return count;
@@ -63,6 +68,7 @@ final class SymbolTable {
             supersededIndexes.set(previous.index());
         }
         indexes.putText(instrument.symbol(), instrument.index(), 0, 0);
+        putCount++;
         count = Math.max(count, instrument.index());
     }
 }

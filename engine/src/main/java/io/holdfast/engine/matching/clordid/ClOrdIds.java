@@ -44,6 +44,7 @@ public final class ClOrdIds {
 
     private final Text storedText = new Text();
     private final IntPredicate hasLookupKey = this::hasLookupKey;
+    private final TextPool.HandlePrefetcher prefetchLink;
     private Text lookupText = storedText;
     private int lookupSessionId;
 
@@ -60,6 +61,7 @@ public final class ClOrdIds {
         this.texts = texts;
         this.index = index;
         this.chains = chains;
+        this.prefetchLink = chains::prefetchClOrdIdLink;
         this.displaced = new DisplacedClOrdIds(memory);
         this.shadowed = new ShadowedClOrdIds(memory);
         this.positions = positions;
@@ -264,7 +266,7 @@ public final class ClOrdIds {
     }
 
     public void prefetchNewTexts(int count, PrefetchQueue queue) {
-        texts.prefetchNewTexts(count, queue);
+        texts.prefetchNewTexts(count, queue, prefetchLink);
         chains.prefetchNewLinks(count, queue);
     }
 

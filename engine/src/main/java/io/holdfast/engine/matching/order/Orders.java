@@ -390,11 +390,6 @@ public final class Orders extends RecordPool {
         putInt(order, link, target);
     }
 
-    /** Queues the records of the next {@code count} new orders, unless they come from the free list. */
-    public void prefetchNewOrders(int count, PrefetchQueue queue) {
-        prefetchRange((getHighestRecord() + 1L) * RECORD_SIZE, count * RECORD_SIZE, queue);
-    }
-
     /** Queues what removing and reporting an open order reads or writes. */
     public void prefetchReferences(int order, PrefetchQueue queue) {
         prefetchRecord(getLink(order, PREVIOUS_IN_LEVEL), queue);

@@ -25,6 +25,7 @@ public final class RequestDecoder {
     private final TextMap symbols = new TextMap();
     private final Request request = new Request();
     private final RequestGroupRing ring;
+    private long definitionCount;
     private long hashSeed;
     private volatile boolean hasHashSeed;
 
@@ -41,10 +42,12 @@ public final class RequestDecoder {
         for (Instrument instrument; (instrument = newDefinitions.poll()) != null; ) {
             symbols.putText(
                     instrument.symbol(), instrument.index(), BookVisits.packBooks(instrument), instrument.tickSize());
+            definitionCount++;
         }
 
         RequestGroup group = ring.getGroup(ring.decodedCount.getValue());
         group.bytes = bytes;
+        group.definitionCount = definitionCount;
         group.size = 0;
         group.hasHeldRequest = false;
         group.recordCount = 0;
@@ -83,7 +86,7 @@ public final class RequestDecoder {
         ring.decodedCount.setValue(ring.decodedCount.getValue() + 1);
     }
 
-    /** Called by the match stage. A group may precede a definition, so {@link #symbols} serves only for prefetching. */
+    /** Called by the match stage. A group may precede a definition, so it says how many it reflects. */
     public void onInstrumentDefined(Instrument instrument) {
         newDefinitions.add(instrument);
     }

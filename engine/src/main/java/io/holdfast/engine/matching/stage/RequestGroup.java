@@ -31,6 +31,7 @@ public final class RequestGroup {
     public int size;
     int recordCount;
     long endPosition;
+    long definitionCount;
     boolean hasHeldRequest;
     public boolean hasFinalHashes;
 
@@ -96,7 +97,7 @@ public final class RequestGroup {
                 bytes, (long) getOffset(index) + MessageHeaderDecoder.templateIdEncodingOffset());
     }
 
-    /** Returns a hint for prefetching, or 0. It depends on how far the decode stage ran ahead, so no result may use it. */
+    /** Returns the index that the first {@link #definitionCount} definitions gave the symbol, or 0. */
     int getInstrumentIndex(int index) {
         return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
     }
@@ -129,7 +130,7 @@ public final class RequestGroup {
         request.clOrdIdLongHash = getClOrdIdLongHash(index);
         request.origClOrdIdHash = getOrigClOrdIdHash(index);
         request.decodeRequest(bytes, getOffset(index));
-        request.instrument = instruments.findInstrument(request.symbol);
+        request.instrument = instruments.findInstrument(request.symbol, getInstrumentIndex(index), definitionCount);
     }
 
     /** Loads the requests' instruments into the CPU cache, with no branch on what it reads. The result is meaningless. */

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /** Allocates records from a free list. A free record is zero except for its first four bytes. */
@@ -11,6 +12,8 @@ public class RecordPool extends RecordTable {
     private static final int FREE_COUNT = 8;
 
     private static final int NEXT_FREE = 0;
+
+    private final FreedHandles freedHandles = new FreedHandles();
 
     /** {@code recordSize} is at least 16. */
     @SuppressWarnings("this-escape") // The memory only keeps the suppliers, which call final methods.
@@ -30,6 +33,7 @@ public class RecordPool extends RecordTable {
         putInt(HEADER, FIRST_FREE, getInt(record, NEXT_FREE));
         putInt(HEADER, FREE_COUNT, Math.max(0, getInt(HEADER, FREE_COUNT) - 1));
         putInt(record, NEXT_FREE, 0);
+        freedHandles.popHandle();
         return record;
     }
 
@@ -38,6 +42,16 @@ public class RecordPool extends RecordTable {
         putInt(record, NEXT_FREE, getInt(HEADER, FIRST_FREE));
         putInt(HEADER, FIRST_FREE, record);
         addInt(HEADER, FREE_COUNT, 1);
+        freedHandles.pushHandle(record);
+    }
+
+    /** Queues the records of the next {@code count} allocations. */
+    public final void prefetchNewRecords(int count, PrefetchQueue queue) {
+        int reusedCount = Math.min(count, freedHandles.getCount());
+        for (int index = 0; index < count; index++) {
+            prefetchRecord(
+                    index < reusedCount ? freedHandles.peekHandle(index) : getHighestRecord() + 1 + index - reusedCount, queue);
+        }
     }
 
     /** Returns the highest handle ever allocated. */

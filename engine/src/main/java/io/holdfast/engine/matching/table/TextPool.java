@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import java.util.Arrays;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.UnsafeApi;
@@ -32,8 +33,20 @@ public final class TextPool extends RecordTable {
 
     private static final int MAX_ALLOCATED_WORDS = Integer.MAX_VALUE - 1024;
 
+    /** Queues what belongs to a text in another table. */
+    public interface HandlePrefetcher {
+        void prefetchHandle(int handle, PrefetchQueue queue);
+    }
+
+    /** By word count. */
+    private final FreedHandles[] freedHandles = new FreedHandles[Text.MAX_WORD_COUNT + 1];
+
+    /** How many texts of each word count were added since the last {@link #prefetchNewTexts}, which expects as many. */
+    private final int[] addedCounts = new int[Text.MAX_WORD_COUNT + 1];
+
     public TextPool(StateMemory memory, String name) {
         super(memory, name, Long.BYTES);
+        Arrays.setAll(freedHandles, _ -> new FreedHandles());
         memory.addFreeByteSource(() -> (long) getInt(0, FREE_WORD_COUNT) * Long.BYTES);
         // A free text does not count, because it serves only one of its own size.
         memory.addGrowthLimitSource(() -> Math.max(0L, MAX_ALLOCATED_WORDS - getInt(0, 0)) * Long.BYTES);
@@ -70,6 +83,7 @@ public final class TextPool extends RecordTable {
             putInt(handle, NEXT_FREE, getInt(wordCount, 0));
             putInt(wordCount, 0, handle);
             addInt(0, FREE_WORD_COUNT, 1 + wordCount);
+            freedHandles[wordCount].pushHandle(handle);
         }
     }
 
@@ -129,9 +143,20 @@ public final class TextPool extends RecordTable {
         prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
     }
 
-    /** Queues the lines of the next {@code count} new texts of up to 24 bytes, unless they come from a free list. */
-    public void prefetchNewTexts(int count, PrefetchQueue queue) {
-        prefetchRange((long) getEndHandle() * Long.BYTES, count * TYPICAL_WORD_COUNT * Long.BYTES, queue);
+    /** Queues the lines of about the next {@code count} new texts, and passes those that come from a free list to {@code reuse}. */
+    public void prefetchNewTexts(int count, PrefetchQueue queue, HandlePrefetcher reuse) {
+        int remainingCount = count;
+        for (int wordCount = 1; wordCount <= Text.MAX_WORD_COUNT; wordCount++) {
+            FreedHandles freed = freedHandles[wordCount];
+            int reusedCount = Math.min(freed.getCount(), Math.min(count, 2 * addedCounts[wordCount]));
+            for (int depth = 0; depth < reusedCount; depth++) {
+                prefetchText(freed.peekHandle(depth), queue);
+                reuse.prefetchHandle(freed.peekHandle(depth), queue);
+            }
+            remainingCount -= reusedCount;
+            addedCounts[wordCount] = 0;
+        }
+        prefetchRange((long) getEndHandle() * Long.BYTES, Math.max(0, remainingCount) * TYPICAL_WORD_COUNT * Long.BYTES, queue);
     }
 
     /** Returns the handle of the next text that does not come from a free list. */
@@ -141,6 +166,7 @@ public final class TextPool extends RecordTable {
 
     /** Returns the handle of a header with {@code wordCount} words after it. */
     private int allocateWords(int wordCount) {
+        addedCounts[wordCount]++;
         int handle = getInt(wordCount, 0);
         if (handle == 0) {
             return FIRST_HANDLE + addInt(0, 0, 1 + wordCount) - (1 + wordCount);
@@ -150,6 +176,7 @@ public final class TextPool extends RecordTable {
     }
 
     private void removeFromFreeList(int handle, int wordCount) {
+        freedHandles[wordCount].popHandle();
         putInt(wordCount, 0, getInt(handle, NEXT_FREE));
         putInt(0, FREE_WORD_COUNT, Math.max(0, getInt(0, FREE_WORD_COUNT) - (1 + wordCount)));
     }
