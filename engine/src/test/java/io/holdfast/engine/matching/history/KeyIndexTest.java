@@ -23,8 +23,7 @@ class KeyIndexTest {
         IntStream.range(0, loadedCount).forEach(record -> index.appendEntry(hashes[record], record));
         IntStream.range(0, index.getShardCount()).forEach(index::sortShard);
         for (int record = loadedCount; record < hashes.length; record++) {
-            index.addEntry(hashes[record], record);
-            index.preallocateRows();
+            index.addKeys(new long[] {hashes[record]}, new int[] {record}, 1);
         }
 
         assertThat(IntStream.range(0, hashes.length))
