@@ -1,10 +1,9 @@
 package io.holdfast.engine.matching.history;
 
-import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.order.OrderIdTable;
+import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.Text;
-import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import org.agrona.collections.IntArrayList;
 
@@ -31,7 +30,12 @@ final class HistoryIndex {
     private final int[] records = new int[MAX_KEYS_PER_ENTRY];
     private int keyCount;
 
-    HistoryIndex(StateMemory cacheMemory, HistoryConfig config, HistoryTables tables, OrderIdTable orderIds, ClOrdIdIndex stage) {
+    HistoryIndex(
+            StateMemory cacheMemory,
+            HistoryConfig config,
+            HistoryTables tables,
+            OrderIdTable orderIds,
+            ClOrdIdIndex stage) {
         this.stage = stage;
         this.cacheMemory = cacheMemory;
         this.tables = tables;

@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching.history;
 
-import io.holdfast.engine.matching.stage.EvictedKeys;
 import io.holdfast.engine.matching.clordid.EvictedClOrdId;
 import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
+import io.holdfast.engine.matching.stage.EvictedKeys;
 
 /**
  * Encodes what the {@link HistoryIndex} needs to know about one block: its position, and the OrderID and the key hashes of each

@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching.history;
 
-import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.clordid.ClOrdIds;
 import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.stage.RequestGroup;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.memory.PrefetchQueue;
@@ -120,7 +120,7 @@ public final class OrderHistory {
         int sessionId = request.sessionId;
         return day.loader == null
                 && (!clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
- || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
+                        || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
                 && (!request.isAmendment()
                         || namesOrderInState(request)
                         || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))

@@ -1,6 +1,5 @@
 package io.holdfast.engine.matching.order;
 
-import io.holdfast.engine.memory.PrefetchQueue;
 import static io.holdfast.engine.matching.order.Orders.NEXT_IN_SESSION;
 import static io.holdfast.engine.matching.order.Orders.PREVIOUS_IN_SESSION;
 import static io.holdfast.engine.matching.order.SessionRecord.FIRST_ORDER;
@@ -9,6 +8,7 @@ import static io.holdfast.engine.matching.order.SessionRecord.LAST_ORDER;
 import static io.holdfast.engine.matching.order.SessionRecord.ORDER_COUNT;
 
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**

@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching.stage;
 
-import org.jspecify.annotations.Nullable;
 import io.holdfast.engine.matching.table.HashIndex;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The match stage's view of the index that the {@link IndexStage} owns. A lookup combines the candidates that the stage
@@ -90,8 +90,11 @@ public final class ClOrdIdIndex {
      * evicted since the stage's lookup was a candidate then, or is a recent insertion.
      */
     public boolean mayHaveEvicted(long longHash) {
-        return longHash != clOrdIdLongHash || mayBeEvicted || !areCandidatesValid(resolvedChangeCount, resolvedInvalidationCount)
- || ((clOrdIdCandidates != 0 || hasRecentInsertion((int) longHash)) && keyWriter.mayHaveAdded(resolvedKeyCount, longHash));
+        return longHash != clOrdIdLongHash
+                || mayBeEvicted
+                || !areCandidatesValid(resolvedChangeCount, resolvedInvalidationCount)
+                || ((clOrdIdCandidates != 0 || hasRecentInsertion((int) longHash))
+                        && keyWriter.mayHaveAdded(resolvedKeyCount, longHash));
     }
 
     /** Returns the only handle that was added with {@code hash} and satisfies {@code hasKey}, or 0. */
@@ -206,8 +209,7 @@ public final class ClOrdIdIndex {
     }
 
     private int findRecentHandle(int hash, int firstAge, IntPredicate hasKey) {
-        for (int age = firstAge, previousAge = -1;
-                age > previousAge && age < changeCount - resolvedChangeCount; ) {
+        for (int age = firstAge, previousAge = -1; age > previousAge && age < changeCount - resolvedChangeCount; ) {
             int slot = IndexStage.toChangeSlot(changeCount - 1 - age);
             long entry = changes[slot];
             if (HashIndex.getHash(entry) == hash && (int) entry > 0 && hasKey.test((int) entry)) {

@@ -66,7 +66,8 @@ public final class RequestDecoder {
             return;
         }
         int slot = symbols.findSlot(request.symbol);
-        group.addRequest(offset, request.sessionId, symbols.getId(slot), request.clOrdIdLongHash, request.origClOrdIdHash);
+        group.addRequest(
+                offset, request.sessionId, symbols.getId(slot), request.clOrdIdLongHash, request.origClOrdIdHash);
         if (symbols.getId(slot) != 0
                 && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)) {
             group.bookVisits.addVisit(request, symbols.getValue(slot, BOOKS), symbols.getValue(slot, TICK_SIZE));

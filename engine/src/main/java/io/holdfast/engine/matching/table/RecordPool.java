@@ -50,7 +50,8 @@ public class RecordPool extends RecordTable {
         int reusedCount = Math.min(count, freedHandles.getCount());
         for (int index = 0; index < count; index++) {
             prefetchRecord(
-                    index < reusedCount ? freedHandles.peekHandle(index) : getHighestRecord() + 1 + index - reusedCount, queue);
+                    index < reusedCount ? freedHandles.peekHandle(index) : getHighestRecord() + 1 + index - reusedCount,
+                    queue);
         }
     }
 

@@ -1,8 +1,8 @@
 package io.holdfast.engine.matching.table;
 
-import java.util.Arrays;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
@@ -156,7 +156,10 @@ public final class TextPool extends RecordTable {
             remainingCount -= reusedCount;
             addedCounts[wordCount] = 0;
         }
-        prefetchRange((long) getEndHandle() * Long.BYTES, Math.max(0, remainingCount) * TYPICAL_WORD_COUNT * Long.BYTES, queue);
+        prefetchRange(
+                (long) getEndHandle() * Long.BYTES,
+                Math.max(0, remainingCount) * TYPICAL_WORD_COUNT * Long.BYTES,
+                queue);
     }
 
     /** Returns the handle of the next text that does not come from a free list. */
