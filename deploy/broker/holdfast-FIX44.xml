@@ -280,6 +280,10 @@
       <field name="LastFragment" required="N"/>
       <group name="NoRelatedSym" required="N">
         <field name="Symbol" required="N"/>
+        <field name="SecurityID" required="N"/>
+        <field name="SecurityIDSource" required="N"/>
+        <field name="SecurityExchange" required="N"/>
+        <field name="Currency" required="N"/>
         <field name="RoundLot" required="N"/>
       </group>
     </message>

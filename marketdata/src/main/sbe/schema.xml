@@ -18,6 +18,9 @@
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="ISO-8859-1"/>
     </composite>
     <type name="SessionName" primitiveType="char" length="10" characterEncoding="US-ASCII"/>
+    <type name="Isin" primitiveType="char" length="12" characterEncoding="US-ASCII"/>
+    <type name="Currency" primitiveType="char" length="3" characterEncoding="US-ASCII"/>
+    <type name="Mic" primitiveType="char" length="4" characterEncoding="US-ASCII"/>
     <set name="Flags" encodingType="uint8">
       <choice name="endOfBatch" description="After this message, the subscriber's books equal the venue's.">0</choice>
     </set>
@@ -54,6 +57,9 @@
     <field name="instrumentId" id="3" type="int32"/>
     <field name="tickSize" id="4" type="int64"/>
     <field name="lotSize" id="5" type="int64"/>
+    <field name="isin" id="7" type="Isin" description="All zeros if the instrument has none, like the next two"/>
+    <field name="currency" id="8" type="Currency"/>
+    <field name="mic" id="9" type="Mic"/>
     <data name="symbol" id="6" type="Text"/>
   </sbe:message>
 

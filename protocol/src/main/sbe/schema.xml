@@ -26,6 +26,9 @@
     </composite>
     <type name="CloseAnchors" primitiveType="int64" length="16"/>
     <type name="OperatorName" primitiveType="char" length="32"/>
+    <type name="Isin" primitiveType="char" length="12"/>
+    <type name="Currency" primitiveType="char" length="3"/>
+    <type name="Mic" primitiveType="char" length="4"/>
     <!-- A boolean. -->
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
@@ -118,6 +121,7 @@
       <validValue name="FIRM_NOTIONAL_LIMIT" sinceVersion="3">44</validValue>
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
       <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
+      <validValue name="INSTRUMENT_MISMATCH" sinceVersion="5" description="The ISIN, currency or MIC is not that of the symbol">48</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
@@ -439,9 +443,12 @@
     <field name="resetsReferencePrice" id="11" type="Flag" sinceVersion="5"
            description="Whether an unchanged referencePrice does so too"/>
     <field name="activeReferencePrice" id="12" type="int64" sinceVersion="5"
-           description="Only in a listing: the centre of the band in force, or 0 without a band"/>
+           description="Only in a listing: the reference price in force, or 0 for none"/>
     <field name="isReferencePriceCarriedOver" id="13" type="Flag" sinceVersion="5"
            description="Only in a listing: whether activeReferencePrice was set before the last close"/>
+    <field name="isin" id="14" type="Isin" sinceVersion="5" description="Empty if the instrument has none, like the next two"/>
+    <field name="currency" id="15" type="Currency" sinceVersion="5"/>
+    <field name="mic" id="16" type="Mic" sinceVersion="5"/>
     <data name="symbol" id="8" type="Text"/>
   </sbe:message>
 

@@ -161,6 +161,14 @@ public record ClusterConfig(
                 newMaxClusterVersion);
     }
 
+    /** Returns the lowest cluster version that keeps every column of the definitions. */
+    public int getRequiredVersion() {
+        boolean hasVersion5Session = sessions.stream().anyMatch(SessionDefinition::mifidFields);
+        return instruments.stream()
+                .mapToInt(InstrumentDefinition::getRequiredVersion)
+                .reduce(hasVersion5Session ? ClusterVersion.V5 : ClusterVersion.MIN_SERVED, Math::max);
+    }
+
     public Membership getMembership() {
         return new Membership(matchers.size(), getGenerations().findRetiredSet());
     }

@@ -1,5 +1,7 @@
 package io.holdfast.config;
 
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -18,16 +20,30 @@ public record InstrumentDefinition(
         long maxPrice,
         long maxQuantity,
         boolean halted,
-        PriceBand band) {
+        PriceBand band,
+        InstrumentIdentifiers identifiers) {
     public static final long DEFAULT_MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
     public static final long DEFAULT_MAX_QUANTITY = 1_000_000;
 
     /** Upper bound on an encoded DefineInstrument. */
-    public static final int MAX_ENCODED_LENGTH = 128;
+    public static final int MAX_ENCODED_LENGTH = 256;
 
     /** Creates a trading instrument whose lowest price is one tick. */
     public InstrumentDefinition(String symbol, long tickSize, long lotSize) {
         this(symbol, tickSize, lotSize, tickSize, DEFAULT_MAX_PRICE, DEFAULT_MAX_QUANTITY, false, PriceBand.NONE);
+    }
+
+    /** Creates an instrument without identifiers. */
+    public InstrumentDefinition(
+            String symbol,
+            long tickSize,
+            long lotSize,
+            long minPrice,
+            long maxPrice,
+            long maxQuantity,
+            boolean halted,
+            PriceBand band) {
+        this(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, InstrumentIdentifiers.NONE);
     }
 
     /** Reads the DefineInstrument whose header is at {@code offset}. */
@@ -42,9 +58,8 @@ public record InstrumentDefinition(
                 decoder.maxPrice(),
                 decoder.maxQuantity(),
                 decoder.halted() == Flag.TRUE,
-                decoder.bandBasisPoints() > 0
-                        ? new PriceBand(decoder.bandBasisPoints(), decoder.referencePrice())
-                        : PriceBand.NONE);
+                new PriceBand(Math.max(0, decoder.bandBasisPoints()), Math.max(0, decoder.referencePrice())),
+                InstrumentIdentifiers.decodeFields(decoder));
     }
 
     /** Writes a DefineInstrument with the fingerprint of this row, and returns its length, header included. */
@@ -82,18 +97,35 @@ public record InstrumentDefinition(
                 .activeReferencePrice(0)
                 .isReferencePriceCarriedOver(Flag.FALSE)
                 .symbol(symbol);
+        identifiers.encodeFields(encoder);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 
     public InstrumentDefinition withSymbol(String newSymbol) {
-        return new InstrumentDefinition(newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band);
+        return new InstrumentDefinition(
+                newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, identifiers);
     }
 
     public InstrumentDefinition withHalted(boolean newHalted) {
-        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band);
+        return new InstrumentDefinition(
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band, identifiers);
     }
 
     public InstrumentDefinition withBand(PriceBand newBand) {
-        return new InstrumentDefinition(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand);
+        return new InstrumentDefinition(
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand, identifiers);
+    }
+
+    public InstrumentDefinition withIdentifiers(InstrumentIdentifiers newIdentifiers) {
+        return new InstrumentDefinition(
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, newIdentifiers);
+    }
+
+    /** Returns the lowest cluster version that keeps every column. */
+    public int getRequiredVersion() {
+        boolean hasReferencePriceOnly = band.basisPoints() == 0 && band.referencePrice() != 0;
+        return hasReferencePriceOnly || !identifiers.equals(InstrumentIdentifiers.NONE)
+                ? ClusterVersion.V5
+                : ClusterVersion.MIN_SERVED;
     }
 }

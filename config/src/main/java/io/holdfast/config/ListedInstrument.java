@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
 /**
  * An instrument as a matcher lists it.
  *
- * @param activeReferencePrice the centre of the band in force; empty without a band, or if the matcher's release does not tell
+ * @param activeReferencePrice the reference price in force; empty if there is none, or if the matcher's release does not tell
  * @param isReferencePriceCarriedOver whether that price was set before the last close
  */
 public record ListedInstrument(
@@ -29,6 +29,6 @@ public record ListedInstrument(
     /** Tells whether trades have moved the band away from a reference price that {@code row} repeats. */
     public boolean hasMovedFrom(InstrumentDefinition row) {
         long price = row.band().referencePrice();
-        return price == definition.band().referencePrice() && activeReferencePrice.orElse(price) != price;
+        return price != 0 && price == definition.band().referencePrice() && activeReferencePrice.orElse(price) != price;
     }
 }

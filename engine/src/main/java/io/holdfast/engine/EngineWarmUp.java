@@ -97,6 +97,10 @@ public final class EngineWarmUp {
                 .maxPrice(1_000 * Messages.PRICE_SCALE)
                 .maxQuantity(1_000)
                 .bandBasisPoints(0)
+                .referencePrice(0)
+                .isin("")
+                .currency("")
+                .mic("")
                 .symbol(NAME)
                 .limit());
         applyCommand(new RegisterClientEncoder()

@@ -136,6 +136,10 @@ final class TestLog {
                 .maxPrice(1_000_000 * Messages.PRICE_SCALE)
                 .maxQuantity(Integer.MAX_VALUE)
                 .halted(Messages.toFlag(isHalted))
+                .referencePrice(0)
+                .isin("")
+                .currency("")
+                .mic("")
                 .symbol(symbol)
                 .limit());
     }

@@ -20,6 +20,12 @@ public final class AttributeFormat {
     /** Marks the routing fields of a report on another session's order as those of the drop copy's own request. It has no value. */
     public static final int REQUESTER_ROUTING_TAG = 9;
 
+    /**
+     * From cluster version 5, the tag of a request's first entry that holds its {@link InstrumentIdentifiers} in binary form. The
+     * engine removes it, so no order or report has it. It is that of BeginString, which no kept field has.
+     */
+    public static final int IDENTIFIERS_TAG = 8;
+
     public static final int MAX_VALUE_LENGTH = 0xFF;
     public static final int MAX_ROUTING_LENGTH = 240;
 

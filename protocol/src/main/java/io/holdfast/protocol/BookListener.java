@@ -18,7 +18,8 @@ public interface BookListener {
 
     void onEntryStarted(long timestampNs);
 
-    void onInstrumentDefined(int instrumentId, String symbol, long tickSize, long lotSize);
+    void onInstrumentDefined(
+            int instrumentId, String symbol, long tickSize, long lotSize, InstrumentIdentifiers identifiers);
 
     /** {@code marketStatus} is one of the states of {@link MarketStatus}. */
     void onPhaseChanged(int instrumentId, byte marketStatus);

@@ -54,4 +54,16 @@ public final class MarketStatus {
     public static long getInstrumentCount(ReportDecoder report) {
         return report.orderQuantity();
     }
+
+    /** A SecurityList has its instrument's identifiers in {@code account}, which no such request has, separated by commas. */
+    public static String formatIdentifiers(InstrumentIdentifiers identifiers) {
+        return identifiers.equals(InstrumentIdentifiers.NONE)
+                ? ""
+                : String.join(",", identifiers.isin(), identifiers.currency(), identifiers.mic());
+    }
+
+    public static InstrumentIdentifiers parseIdentifiers(String account) {
+        String[] parts = account.split(",", -1);
+        return parts.length == 3 ? new InstrumentIdentifiers(parts[0], parts[1], parts[2]) : InstrumentIdentifiers.NONE;
+    }
 }

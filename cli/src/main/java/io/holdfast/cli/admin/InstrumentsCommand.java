@@ -50,7 +50,10 @@ public final class InstrumentsCommand {
                 .addValue(
                         "reference_price",
                         activePrice.isPresent() ? InstrumentsFile.formatPrice(activePrice.getAsLong()) : null)
-                .addValue("configured_reference_price", columns.get("reference_price"));
+                .addValue("configured_reference_price", columns.get("reference_price"))
+                .addValue("isin", columns.get("isin"))
+                .addValue("currency", columns.get("currency"))
+                .addValue("mic", columns.get("mic"));
     }
 
     @Command(name = "list", description = "Print the committed instruments.")
@@ -131,6 +134,7 @@ public final class InstrumentsCommand {
             row.putAll(Map.of("symbol", symbol, "tick_size", tickSize, "lot_size", lotSize));
             InstrumentDefinition instrument = InstrumentsFile.parseRow(row);
             symbol = instrument.symbol();
+            client.queryLeader().requireVersion(instrument.getRequiredVersion(), "a column of --set");
             defineInstrument(file, client, "Added", committed -> {
                 if (committed.isPresent()) {
                     throw new CommandException(

@@ -5,12 +5,15 @@ import static io.holdfast.config.InstrumentDefinition.DEFAULT_MAX_QUANTITY;
 
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.PriceBand;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** The format of instruments.csv. */
@@ -27,7 +30,16 @@ public final class InstrumentsFile {
 
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("symbol", "tick_size", "lot_size"),
-            List.of("min_price", "max_price", "max_quantity", "halted", "band_percent", "reference_price"),
+            List.of(
+                    "min_price",
+                    "max_price",
+                    "max_quantity",
+                    "halted",
+                    "band_percent",
+                    "reference_price",
+                    "isin",
+                    "currency",
+                    "mic"),
             TextFiles.Access.EVERYONE);
 
     private InstrumentsFile() {}
@@ -84,14 +96,18 @@ public final class InstrumentsFile {
         CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
         CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
         CsvFormat.putOptional(row, "halted", instrument.halted(), false);
-        if (!instrument.band().equals(PriceBand.NONE)) {
+        if (instrument.band().basisPoints() != 0) {
             row.put(
                     "band_percent",
                     BigDecimal.valueOf(instrument.band().basisPoints(), 2)
                             .stripTrailingZeros()
                             .toPlainString());
-            row.put("reference_price", formatPrice(instrument.band().referencePrice()));
         }
+        CsvFormat.putOptional(
+                row, "reference_price", formatPrice(instrument.band().referencePrice()), "0");
+        CsvFormat.putOptional(row, "isin", instrument.identifiers().isin(), "");
+        CsvFormat.putOptional(row, "currency", instrument.identifiers().currency(), "");
+        CsvFormat.putOptional(row, "mic", instrument.identifiers().mic(), "");
         return row;
     }
 
@@ -114,14 +130,36 @@ public final class InstrumentsFile {
                 maxPrice,
                 maxQuantity,
                 row.getBoolean("halted", false),
-                parseBand(row, minPrice, maxPrice));
+                parseBand(row, minPrice, maxPrice),
+                new InstrumentIdentifiers(
+                        getCode(
+                                row,
+                                "isin",
+                                InstrumentIdentifiers::isValidIsin,
+                                "an ISIN of 12 characters with a correct check digit"),
+                        getCode(row, "currency", code -> code.matches("[A-Z]{3}"), "a code of 3 letters, such as EUR"),
+                        getCode(
+                                row,
+                                "mic",
+                                code -> code.matches("[A-Z0-9]{4}"),
+                                "a market identifier code of 4 letters or digits")));
+    }
+
+    private static String getCode(Fields row, String column, Predicate<String> isValid, String expectation) {
+        String code = row.hasValue(column) ? row.getText(column).toUpperCase(Locale.ROOT) : "";
+        if (!code.isEmpty() && !isValid.test(code)) {
+            throw row.createValueError(column, expectation);
+        }
+        return code;
     }
 
     private static PriceBand parseBand(Fields row, long minPrice, long maxPrice) {
         if (!row.hasValue("band_percent") && !row.hasValue("reference_price")) {
             return PriceBand.NONE;
         }
-        long basisPoints = getPositiveDecimal(row, "band_percent", BASIS_POINTS_PER_PERCENT, BAND_EXPECTATION);
+        long basisPoints = row.hasValue("band_percent")
+                ? getPositiveDecimal(row, "band_percent", BASIS_POINTS_PER_PERCENT, BAND_EXPECTATION)
+                : 0;
         if (basisPoints > Messages.MAX_BAND_BASIS_POINTS) {
             throw row.createValueError("band_percent", BAND_EXPECTATION);
         }

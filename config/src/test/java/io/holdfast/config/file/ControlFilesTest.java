@@ -8,6 +8,7 @@ import io.holdfast.config.PasswordHash;
 import io.holdfast.config.PriceBand;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.TradingDay;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlFilesTest {
     private static final TradingDay LONDON = new TradingDay(LocalTime.of(17, 30), ZoneId.of("Europe/London"));
@@ -115,7 +117,6 @@ class ControlFilesTest {
             0.001,10    | band_percent is '0.001'
             101,10      | band_percent is '101'
             5,          | reference_price has no value
-            ,10         | band_percent has no value
             5,1000001   | reference_price is '1000001'
             """)
     void invalidBandIsNamed(String cells, String cause) throws IOException {
@@ -123,9 +124,12 @@ class ControlFilesTest {
         assertThatThrownBy(() -> InstrumentsFile.readInstruments(file)).hasMessageStartingWith(file + ":2: " + cause);
     }
 
-    @Test
-    void bandSurvivesFileAndMessage() {
-        InstrumentDefinition instrument = new InstrumentDefinition("ABC", 1, 1).withBand(new PriceBand(1250, 12_345));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1250})
+    void bandAndIdentifiersSurviveFileAndMessage(int basisPoints) {
+        InstrumentDefinition instrument = new InstrumentDefinition("ABC", 1, 1)
+                .withBand(new PriceBand(basisPoints, 12_345))
+                .withIdentifiers(new InstrumentIdentifiers("GB00B03MLX29", "GBP", "XLON"));
         InstrumentsFile.writeInstruments(file, List.of(instrument));
         UnsafeBuffer message = new UnsafeBuffer(new byte[InstrumentDefinition.MAX_ENCODED_LENGTH]);
         InstrumentsFile.readInstruments(file).getFirst().encodeCommand(message, 0);

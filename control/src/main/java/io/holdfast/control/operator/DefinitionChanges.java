@@ -65,6 +65,7 @@ public record DefinitionChanges(
                     CommandException.REFUSED,
                     "'--reference-prices all' needs cluster version 5, which begins once every node runs this release");
         }
+        revision.leader().requireVersion(config.getRequiredVersion(), "a column of the files");
         NodeId matcher = revision.leader().node();
         Map<String, SessionDefinition> committedSessions = new LinkedHashMap<>();
         client.listSessions(matcher)

@@ -64,12 +64,7 @@ public final class MarketClient {
 
     /** Throws unless the cluster version under {@code leader} has these requests. */
     public static void requireSupport(NodeStatus leader) {
-        if (leader.activeVersion() < ClusterVersion.V5) {
-            throw new CommandException(
-                    CommandException.REFUSED,
-                    "this command needs cluster version " + ClusterVersion.V5 + ", and " + leader.activeVersion()
-                            + " is active; upgrade all nodes first");
-        }
+        leader.requireVersion(ClusterVersion.V5, "this command");
     }
 
     /** Throws unless each of {@code symbols} is one of {@code instruments}. */

@@ -1,5 +1,6 @@
 package io.holdfast.control.operator;
 
+import io.holdfast.control.CommandException;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -126,5 +127,14 @@ public record NodeStatus(
 
     public boolean acceptsLogons() {
         return state == NodeState.READY && !isDraining && !hasInvalidCertificate();
+    }
+
+    /** Throws unless {@code version} is active on this leader. {@code subject} is what needs it. */
+    public void requireVersion(int version, String subject) {
+        if (activeVersion < version) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    subject + " needs cluster version " + version + ", which begins once every node runs this release");
+        }
     }
 }

@@ -292,9 +292,12 @@ public final class MatchingEngine {
     private boolean startHeldRequest(Request held, long maxOrderId, long timestampNs) {
         requireFinishedRequest();
         held.maxOrderId = maxOrderId;
-        // Such a request only uses up its ClOrdID.
-        held.instrument =
-                held.refusal == Reason.BUSINESS_REJECTED ? null : state.instruments.findInstrument(held.symbol);
+        held.instrument = state.instruments.findInstrument(held.symbol);
+        state.instruments.applyIdentifiers(held);
+        if (held.refusal == Reason.BUSINESS_REJECTED) {
+            // Such a request only uses up its ClOrdID.
+            held.instrument = null;
+        }
         state.clOrdIds.hashRequest(held);
         return startRequest(held, timestampNs);
     }

@@ -224,7 +224,7 @@ final class OrderMatcher {
         int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
-        if (taker.hasBand) {
+        if (taker.hasBand || state.rules.storesEveryTradePrice()) {
             state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);

@@ -32,7 +32,7 @@ final class RequestValidator {
             return reason;
         }
         if (instrument == null) {
-            return Reason.UNKNOWN_SYMBOL;
+            return request.hasInstrumentMismatch ? Reason.INSTRUMENT_MISMATCH : Reason.UNKNOWN_SYMBOL;
         }
         if (!FixCodes.isSupportedSide(request.side)) {
             return Reason.UNSUPPORTED_SIDE;
@@ -76,7 +76,7 @@ final class RequestValidator {
         if (request.side != orders.getSide(order)
                 || instrument == null
                 || instrument.index() != orders.getInstrumentIndex(order)) {
-            return Reason.ORDER_MISMATCH;
+            return request.hasInstrumentMismatch ? Reason.INSTRUMENT_MISMATCH : Reason.ORDER_MISMATCH;
         }
         return request.type == RequestType.CANCEL
                 ? Reason.NONE
@@ -124,7 +124,7 @@ final class RequestValidator {
             return reason;
         }
         if (instrument == null && !request.symbol.isEmpty()) {
-            return Reason.UNKNOWN_SYMBOL;
+            return request.hasInstrumentMismatch ? Reason.INSTRUMENT_MISMATCH : Reason.UNKNOWN_SYMBOL;
         }
         if (request.side != FixCodes.BOTH_SIDES && !FixCodes.isSupportedSide(request.side)) {
             return Reason.UNSUPPORTED_SIDE;

@@ -160,6 +160,9 @@ public final class MatchingFixture {
                 .bandBasisPoints(0)
                 .referencePrice(0)
                 .resetsReferencePrice(Flag.FALSE)
+                .isin("")
+                .currency("")
+                .mic("")
                 .symbol(symbol));
         return engine.defineInstrument(
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));

@@ -158,11 +158,16 @@ public final class FixValidator {
 
     private @Nullable SessionRejectReason validateRequiredTags(FixMessage message, Layout layout) {
         for (int tag : layout.requiredTags) {
-            if (!message.hasField(tag) && !(tag == Tags.ORIG_CL_ORD_ID && message.hasField(Tags.ORDER_ID))) {
+            if (!message.hasField(tag) && !hasSubstitute(message, tag)) {
                 return rejectTag(tag, SessionRejectReason.REQUIRED_TAG_MISSING);
             }
         }
         return null;
+    }
+
+    private static boolean hasSubstitute(FixMessage message, int tag) {
+        return (tag == Tags.ORIG_CL_ORD_ID && message.hasField(Tags.ORDER_ID))
+                || (tag == Tags.SYMBOL && message.hasField(Tags.SECURITY_ID));
     }
 
     private boolean isInGroup(int tag, Group group) {

@@ -13,11 +13,13 @@ public final class Tags {
     public static final int CHECK_SUM = 10;
     public static final int CL_ORD_ID = 11;
     public static final int CUM_QTY = 14;
+    public static final int CURRENCY = 15;
     public static final int END_SEQ_NO = 16;
     public static final int EXEC_ID = 17;
     public static final int EXEC_REF_ID = 19;
     public static final int EXEC_INST = 18;
     public static final int EXEC_TRANS_TYPE = 20;
+    public static final int SECURITY_ID_SOURCE = 22;
     public static final int LAST_PX = 31;
     public static final int LAST_QTY = 32;
     public static final int NO_LINES_OF_TEXT = 33;
@@ -33,6 +35,7 @@ public final class Tags {
     public static final int PRICE = 44;
     public static final int REF_SEQ_NUM = 45;
     public static final int RULE_80A = 47;
+    public static final int SECURITY_ID = 48;
     public static final int SENDER_COMP_ID = 49;
     public static final int SENDER_SUB_ID = 50;
     public static final int SENDING_TIME = 52;
@@ -77,6 +80,7 @@ public final class Tags {
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
     public static final int SECURITY_TYPE = 167;
+    public static final int SECURITY_EXCHANGE = 207;
     public static final int MAX_SHOW = 210;
     public static final int MD_REQ_ID = 262;
     public static final int SUBSCRIPTION_REQUEST_TYPE = 263;

@@ -103,6 +103,20 @@ public final class Attributes {
         length = length == emptyLength ? routingLength : length;
     }
 
+    /** Inserts an entry before all others, as the last change. Returns false if it does not fit. */
+    boolean tryPrependEntry(int tag, byte[] value) {
+        int entryLength = ENTRY_HEADER_LENGTH + value.length;
+        if (length + entryLength > buffer.capacity()) {
+            return false;
+        }
+        System.arraycopy(buffer.byteArray(), 0, buffer.byteArray(), entryLength, length);
+        buffer.putChar(0, (char) tag, LITTLE_ENDIAN);
+        buffer.putByte(AttributeFormat.LENGTH_OFFSET, (byte) value.length);
+        buffer.putBytes(ENTRY_HEADER_LENGTH, value);
+        length += entryLength;
+        return true;
+    }
+
     /** Returns the buffer whose content starts at offset 0. */
     public DirectBuffer getBuffer() {
         return buffer;

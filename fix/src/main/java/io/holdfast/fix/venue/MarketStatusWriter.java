@@ -3,6 +3,7 @@ package io.holdfast.fix.venue;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.FixVersion;
@@ -106,10 +107,19 @@ final class MarketStatusWriter {
         if (result == VALID_REQUEST) {
             writer.putLong(Tags.NO_RELATED_SYM, 1);
             fields.writeRequiredSymbol(writer);
+            InstrumentIdentifiers identifiers = MarketStatus.parseIdentifiers(fields.account.getString());
+            writeIsin(writer, identifiers);
+            // The versions order the members of the group differently.
             if (version == FixVersion.FIX_5_0_SP2) {
                 writer.putPrice(Tags.MIN_PRICE_INCREMENT, MarketStatus.getTickSize(report));
+                writer.putText(Tags.SECURITY_EXCHANGE, identifiers.mic());
+                writer.putLong(Tags.ROUND_LOT, MarketStatus.getLotSize(report));
+                writer.putText(Tags.CURRENCY, identifiers.currency());
+            } else {
+                writer.putText(Tags.SECURITY_EXCHANGE, identifiers.mic());
+                writer.putText(Tags.CURRENCY, identifiers.currency());
+                writer.putLong(Tags.ROUND_LOT, MarketStatus.getLotSize(report));
             }
-            writer.putLong(Tags.ROUND_LOT, MarketStatus.getLotSize(report));
         }
     }
 
@@ -122,6 +132,17 @@ final class MarketStatusWriter {
         writeListHeader(writer, report, fields);
         writer.putLong(Tags.SECURITY_RESPONSE_TYPE, responseType);
         fields.symbol.writeOptional(writer, Tags.SYMBOL);
+        InstrumentIdentifiers identifiers = MarketStatus.parseIdentifiers(fields.account.getString());
+        writeIsin(writer, identifiers);
+        writer.putText(Tags.SECURITY_EXCHANGE, identifiers.mic());
+        writer.putText(Tags.CURRENCY, identifiers.currency());
+    }
+
+    private static void writeIsin(FixWriter writer, InstrumentIdentifiers identifiers) {
+        if (!identifiers.isin().isEmpty()) {
+            writer.putText(Tags.SECURITY_ID, identifiers.isin());
+            writer.putChar(Tags.SECURITY_ID_SOURCE, RequestIdentifiers.ISIN_SOURCE);
+        }
     }
 
     private static void writeListHeader(FixWriter writer, ReportDecoder report, OrderFields fields) {

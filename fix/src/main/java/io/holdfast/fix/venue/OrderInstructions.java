@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class OrderInstructions {
     /** {@link RequestTranslator} reads these. */
-    private static final int[] HONOURED_TAGS = {1, 11, 37, 38, 40, 41, 44, 54, 55, 59, 530, 584, 585};
+    private static final int[] HONOURED_TAGS = {1, 11, 15, 22, 37, 38, 40, 41, 44, 48, 54, 55, 59, 207, 530, 584, 585};
 
     /** Free text, the broker's own references, and times in the past. */
     private static final int[] REFERENCE_TAGS = {21, 58, 60, 66, 140, 229, 354, 355, 376, 526, 583, 586};
@@ -31,9 +31,8 @@ final class OrderInstructions {
         590, 591, 635, 661, 736, 775, 804, 805
     };
 
-    /** Other names and descriptions of the instrument that Symbol(55) selects, and of this venue. */
-    private static final int[] DESCRIPTION_TAGS = {
-        15, 22, 48, 100, 106, 107, 207, 348, 349, 350, 351, 454, 455, 456, 470, 471, 472, 1133
+    /** Other names and descriptions of the instrument, and of this venue. */
+    private static final int[] DESCRIPTION_TAGS = {100, 106, 107, 348, 349, 350, 351, 454, 455, 456, 470, 471, 472, 1133
     };
 
     /** The counts of the groups whose members are refused. An empty group asks for nothing. */

@@ -30,6 +30,7 @@ final class RejectCodes {
                     UNSUPPORTED_ORDER_TYPE,
                     UNSUPPORTED_TIME_IN_FORCE,
                     UNSUPPORTED_SCOPE,
+                    INSTRUMENT_MISMATCH,
                     UNSUPPORTED_INSTRUCTION -> 11;
             case INVALID_QUANTITY -> 13;
             case OUTSIDE_PRICE_BAND -> version == FixVersion.FIX_5_0_SP2 ? 16 : OTHER;
@@ -58,7 +59,7 @@ final class RejectCodes {
     static int getMassCancelRejectReason(Reason reason, FixVersion version) {
         return switch (reason) {
             case UNSUPPORTED_SCOPE, UNSUPPORTED_SIDE, SIDE_NOT_BUY_OR_SELL -> 0;
-            case UNKNOWN_SYMBOL -> 1;
+            case UNKNOWN_SYMBOL, INSTRUMENT_MISMATCH -> 1;
             default -> version == FixVersion.FIX_5_0_SP2 ? OTHER : NO_CODE;
         };
     }

@@ -77,6 +77,7 @@ final class ReportTexts {
         return switch (reason) {
             case NONE, NULL_VAL, SBE_UNKNOWN -> "";
             case UNKNOWN_SYMBOL -> "Unknown Symbol(55)";
+            case INSTRUMENT_MISMATCH -> "ISIN, Currency(15) or MIC is not that of the Symbol(55)";
             case INSTRUMENT_HALTED -> "Instrument is halted";
             case INVALID_PRICE -> "Price(44) is missing, out of range or not in whole ticks";
             case INVALID_QUANTITY -> "OrderQty(38) is missing, out of range or not in whole lots";

@@ -6,6 +6,7 @@ import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
@@ -46,6 +47,7 @@ public final class RequestTranslator {
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Attributes attributes = new Attributes();
+    private final RequestIdentifiers identifiers = new RequestIdentifiers();
     private final BitSet regulatoryTags = new BitSet();
     private final IntSupplier clusterVersion;
     private int refTag;
@@ -130,6 +132,12 @@ public final class RequestTranslator {
         if (fault != Reason.NONE && hasTerms && storesRefusedTerms()) {
             addRefusedTerms(message, fault);
         }
+        if (RequestIdentifiers.hasIdentifiers(message)
+                && checksIdentifiers()
+                && !identifiers.tryPrependEntry(message, attributes)
+                && fault == Reason.NONE) {
+            fault = Reason.REGULATORY_FIELDS_LIMIT;
+        }
         // The engine waives the rate limit for a replace that ends its order, and must still see its fault.
         boolean isWaivable = refusal == Reason.THROTTLED && requestType == RequestType.REPLACE;
         encoder.refusal(refusal == Reason.NONE || (isWaivable && fault != Reason.NONE) ? fault : refusal);
@@ -212,6 +220,11 @@ public final class RequestTranslator {
         return clusterVersion.getAsInt() >= ClusterVersion.V5;
     }
 
+    /** An earlier version would store them with the order. */
+    private boolean checksIdentifiers() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V5;
+    }
+
     /** Keeps the terms that {@link #encodeOrderTerms} has left out. */
     private void addRefusedTerms(FixMessage message, Reason fault) {
         boolean hasNoTerms = fault == Reason.UNSUPPORTED_TIME_IN_FORCE;
@@ -267,7 +280,9 @@ public final class RequestTranslator {
             return Reason.UNSUPPORTED_SCOPE;
         }
         // An empty symbol means all symbols to the engine, so it must not pass for a request about one.
-        if (scope == FieldValues.SCOPE_SYMBOL && !message.hasField(Tags.SYMBOL)) {
+        if (scope == FieldValues.SCOPE_SYMBOL
+                && !message.hasField(Tags.SYMBOL)
+                && !message.hasField(Tags.SECURITY_ID)) {
             return Reason.UNKNOWN_SYMBOL;
         }
         return !message.hasField(Tags.SIDE) || isSupportedSide(message.getChar(Tags.SIDE))
@@ -296,7 +311,12 @@ public final class RequestTranslator {
         } else {
             encoder.putOrigClOrdId(source, message.getOffset(secondIdTag), message.getLength(secondIdTag));
         }
-        encoder.putSymbol(source, message.getOffset(Tags.SYMBOL), includesSymbol ? message.getLength(Tags.SYMBOL) : 0);
+        if (includesSymbol && !message.hasField(Tags.SYMBOL) && message.hasField(Tags.SECURITY_ID)) {
+            encoder.symbol(InstrumentIdentifiers.NO_SYMBOL);
+        } else {
+            encoder.putSymbol(
+                    source, message.getOffset(Tags.SYMBOL), includesSymbol ? message.getLength(Tags.SYMBOL) : 0);
+        }
         encoder.putAccount(source, message.getOffset(Tags.ACCOUNT), message.getLength(Tags.ACCOUNT));
     }
 

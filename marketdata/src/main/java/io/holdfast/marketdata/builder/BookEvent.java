@@ -1,5 +1,6 @@
 package io.holdfast.marketdata.builder;
 
+import io.holdfast.protocol.InstrumentIdentifiers;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -36,7 +37,8 @@ final class BookEvent {
     private static final int TYPE_OFFSET = 36;
     private static final int IS_BUY_OFFSET = 37;
     private static final int IS_GOOD_TILL_CANCEL_OFFSET = 38;
-    private static final int SYMBOL_OFFSET = 40;
+    private static final int IDENTIFIERS_OFFSET = 40;
+    private static final int SYMBOL_OFFSET = IDENTIFIERS_OFFSET + InstrumentIdentifiers.ENCODED_LENGTH;
 
     byte type;
 
@@ -55,6 +57,7 @@ final class BookEvent {
     boolean isBuy;
     boolean isGoodTillCancel;
     String symbol = "";
+    InstrumentIdentifiers identifiers = InstrumentIdentifiers.NONE;
 
     /** Returns the length. */
     int encodeEvent(MutableDirectBuffer buffer) {
@@ -67,7 +70,11 @@ final class BookEvent {
         buffer.putByte(TYPE_OFFSET, type);
         buffer.putByte(IS_BUY_OFFSET, (byte) (isBuy ? 1 : 0));
         buffer.putByte(IS_GOOD_TILL_CANCEL_OFFSET, (byte) (isGoodTillCancel ? 1 : 0));
-        return SYMBOL_OFFSET + (type == INSTRUMENT_DEFINED ? buffer.putStringUtf8(SYMBOL_OFFSET, symbol) : 0);
+        if (type != INSTRUMENT_DEFINED) {
+            return IDENTIFIERS_OFFSET;
+        }
+        buffer.putBytes(IDENTIFIERS_OFFSET, identifiers.encodeBytes());
+        return SYMBOL_OFFSET + buffer.putStringUtf8(SYMBOL_OFFSET, symbol);
     }
 
     void decodeEvent(DirectBuffer buffer, int offset) {
@@ -81,6 +88,9 @@ final class BookEvent {
         isBuy = buffer.getByte(offset + IS_BUY_OFFSET) != 0;
         isGoodTillCancel = buffer.getByte(offset + IS_GOOD_TILL_CANCEL_OFFSET) != 0;
         if (type == INSTRUMENT_DEFINED) {
+            byte[] identifierBytes = new byte[InstrumentIdentifiers.ENCODED_LENGTH];
+            buffer.getBytes(offset + IDENTIFIERS_OFFSET, identifierBytes);
+            identifiers = InstrumentIdentifiers.decodeBytes(identifierBytes);
             symbol = buffer.getStringUtf8(offset + SYMBOL_OFFSET);
         }
     }

@@ -2,6 +2,7 @@ package io.holdfast.marketdata.builder;
 
 import io.holdfast.platform.ring.MessageRing;
 import io.holdfast.protocol.BookListener;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The engine loop's end of the ring to the {@link FeedBuilder}. */
@@ -46,7 +47,9 @@ public final class BookEventWriter implements BookListener {
     }
 
     @Override
-    public void onInstrumentDefined(int instrumentId, String symbol, long tickSize, long lotSize) {
+    public void onInstrumentDefined(
+            int instrumentId, String symbol, long tickSize, long lotSize, InstrumentIdentifiers identifiers) {
+        event.identifiers = identifiers;
         event.instrumentId = instrumentId;
         event.symbol = symbol;
         event.price = tickSize;

@@ -179,6 +179,7 @@ public final class FeedBuilder {
                 event.symbol,
                 event.price,
                 event.value,
+                event.identifiers,
                 previous == null ? TradingPhase.CLOSED : previous.phase());
         instruments.put(instrument.id(), instrument);
         encoder.encodeDefinition(instrument);

@@ -75,6 +75,9 @@ final class FeedEncoder {
                 .instrumentId(instrument.id())
                 .tickSize(instrument.tickSize())
                 .lotSize(instrument.lotSize())
+                .isin(instrument.identifiers().isin())
+                .currency(instrument.identifiers().currency())
+                .mic(instrument.identifiers().mic())
                 .symbol(instrument.symbol())
                 .limit();
     }

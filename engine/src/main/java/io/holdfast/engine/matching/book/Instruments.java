@@ -2,12 +2,14 @@ package io.holdfast.engine.matching.book;
 
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.table.RecordPool;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -39,6 +41,7 @@ public final class Instruments {
     private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
     private final SymbolLoss symbolLoss;
+    private final IdentifierIndex identifierIndex;
 
     public Instruments(
             StateMemory memory, TextPool texts, PriceLevels levels, PriceBands bands, Consumer<Instrument> listener) {
@@ -47,6 +50,7 @@ public final class Instruments {
         this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
         this.symbolLoss = new SymbolLoss(records, version);
+        this.identifierIndex = new IdentifierIndex(memory, symbols);
         this.texts = texts;
         this.levels = levels;
         for (int index = 1; index <= records.getHighestRecord(); index++) {
@@ -89,6 +93,13 @@ public final class Instruments {
 
     private @Nullable Instrument hideIfLost(@Nullable Instrument instrument) {
         return instrument != null && symbolLoss.isLost(instrument, getCount()) ? null : instrument;
+    }
+
+    /** Corrects the instrument that the symbol of a request has selected, if it has an ISIN, a currency or a MIC. */
+    public void applyIdentifiers(Request request) {
+        if (request.tryTakeIdentifiers()) {
+            identifierIndex.applyIdentifiers(request);
+        }
     }
 
     public @Nullable Instrument findInstrument(DefineInstrumentDecoder definition) {
@@ -151,6 +162,7 @@ public final class Instruments {
         Instrument instrument = getInstrument(index);
         byte[] symbolField = new byte[1 + Text.MAX_LENGTH];
         instrument.symbol().encodeField(symbolField, 0);
+        instrument.identifiers().encodeFields(encoder);
         encoder.fileFingerprint(instrument.fileFingerprint())
                 .tickSize(instrument.tickSize())
                 .lotSize(instrument.lotSize())
@@ -224,8 +236,11 @@ public final class Instruments {
         records.putLong(index, MAX_PRICE, definition.maxPrice());
         records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
         records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
-        if (hasBand(definition)) {
-            bands.defineBand(index, definition.bandBasisPoints(), definition.referencePrice());
+        if (version.isAtLeast(ClusterVersion.V5)) {
+            identifierIndex.storeIdentifiers(index, InstrumentIdentifiers.decodeFields(definition));
+        }
+        if (hasBand(definition) || (definition.referencePrice() > 0 && version.isAtLeast(ClusterVersion.V5))) {
+            bands.defineBand(index, Math.max(0, definition.bandBasisPoints()), definition.referencePrice());
             if (definition.resetsReferencePrice() == Flag.TRUE && canResetReferencePrices()) {
                 bands.setReferencePrice(index, definition.referencePrice());
             }
@@ -249,8 +264,10 @@ public final class Instruments {
                 records.getInt(index, HALTED) != 0,
                 bands.getBasisPoints(index),
                 records.getInt(index, BID_BOOK),
-                records.getInt(index, ASK_BOOK));
+                records.getInt(index, ASK_BOOK),
+                identifierIndex.loadIdentifiers(index));
         symbols.putInstrument(instrument);
+        identifierIndex.indexInstrument(instrument);
         listener.accept(instrument);
     }
 }

@@ -5,7 +5,7 @@ import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 
-/** The reference price and the limits of each instrument that has a price band. */
+/** Each instrument's reference price, and the limits of its price band. */
 public final class PriceBands {
     private static final int RECORD_SIZE = 32;
 
@@ -32,7 +32,7 @@ public final class PriceBands {
         return records.getLong(instrumentIndex, DEFINED_PRICE);
     }
 
-    /** Both values are 0 for no band. The same {@code referencePrice} as before leaves that of the last trade in force. */
+    /** Either value is 0 for none. The same {@code referencePrice} as before leaves that of the last trade in force. */
     void defineBand(int instrumentIndex, int basisPoints, long referencePrice) {
         if (basisPoints != getBasisPoints(instrumentIndex)) {
             records.putInt(instrumentIndex, BASIS_POINTS, basisPoints);
@@ -66,7 +66,7 @@ public final class PriceBands {
     }
 
     void carryOverReferencePrice(int instrumentIndex) {
-        if (getBasisPoints(instrumentIndex) != 0) {
+        if (getDefinedPrice(instrumentIndex) != 0) {
             records.putInt(instrumentIndex, IS_CARRIED_OVER, 1);
         }
     }

@@ -3,6 +3,7 @@ package io.holdfast.engine.matching.book;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextMap;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,9 @@ final class SymbolTable {
     private final TextMap indexes = new TextMap();
 
     /** The length is a power of two. Index 0 holds a placeholder, so that {@code RequestGroup.readInstruments} needs no test. */
-    private Instrument[] instruments = {new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0, 0)};
+    private Instrument[] instruments = {
+        new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0, 0, InstrumentIdentifiers.NONE)
+    };
 
     /** The indexes of the instruments whose symbol a later one has too. See {@link SymbolLoss}. */
     private final BitSet supersededIndexes = new BitSet();

@@ -105,7 +105,7 @@ public final class BookEvents {
 
     /** {@code previous} is null for a new instrument. */
     public void onInstrumentDefined(@Nullable Instrument previous, Instrument current) {
-        if (previous == null || previous.tickSize() != current.tickSize() || previous.lotSize() != current.lotSize()) {
+        if (previous == null || !previous.isListedLike(current)) {
             countMessages(1);
             publishDefinition(current);
         }
@@ -177,7 +177,11 @@ public final class BookEvents {
     void publishDefinition(Instrument instrument) {
         if (listener != null) {
             listener.onInstrumentDefined(
-                    instrument.index(), instrument.symbol().toString(), instrument.tickSize(), instrument.lotSize());
+                    instrument.index(),
+                    instrument.symbol().toString(),
+                    instrument.tickSize(),
+                    instrument.lotSize(),
+                    instrument.identifiers());
         }
     }
 

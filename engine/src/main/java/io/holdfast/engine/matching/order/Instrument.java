@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching.order;
 
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.InstrumentIdentifiers;
 
 /** An instrument's definition and its two books in {@code PriceLevels}. Indexes start at 1; 0 stands for none. */
 public record Instrument(
@@ -15,7 +16,13 @@ public record Instrument(
         boolean halted,
         int bandBasisPoints,
         int bidBook,
-        int askBook) {
+        int askBook,
+        InstrumentIdentifiers identifiers) {
+
+    /** Tells whether a SecurityList or the feed's definition would show a difference to {@code other}. */
+    public boolean isListedLike(Instrument other) {
+        return tickSize == other.tickSize && lotSize == other.lotSize && identifiers.equals(other.identifiers);
+    }
 
     public boolean hasBand() {
         return bandBasisPoints != 0;

@@ -56,6 +56,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** An auction needs the price of the last trade. Otherwise only an instrument with a band has it. */
+    public boolean storesEveryTradePrice() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();

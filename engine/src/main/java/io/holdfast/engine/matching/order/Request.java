@@ -3,6 +3,8 @@ package io.holdfast.engine.matching.order;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.AttributeFormat;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
@@ -78,6 +80,14 @@ public final class Request {
     /** Null for an unknown or empty symbol. */
     public @Nullable Instrument instrument;
 
+    /** {@link #instrument} is null because the request's {@link #identifiers} contradict its symbol. */
+    public boolean hasInstrumentMismatch;
+
+    /** Valid after {@link #tryTakeIdentifiers} has returned true. */
+    public final IdentifierCodes identifiers = new IdentifierCodes();
+
+    private final byte[] identifierBytes = new byte[InstrumentIdentifiers.ENCODED_LENGTH];
+
     // Set by ClOrdIds.hashRequest. Both are equal unless the request is an amendment.
     public boolean hasFinalHashes;
     public int clOrdIdHash;
@@ -117,6 +127,7 @@ public final class Request {
         long block = (long) offset + Messages.HEADER_LENGTH;
         decodeFixedFields(bytes, block);
         isTruncated = false;
+        hasInstrumentMismatch = false;
         int next = findBlockEnd(bytes, offset);
         next = decodeText(clOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
         next = decodeText(origClOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
@@ -133,6 +144,15 @@ public final class Request {
             orderId = 0;
             attributes.clear();
         }
+    }
+
+    /** Moves the identifiers out of the attributes, if the request has any. */
+    public boolean tryTakeIdentifiers() {
+        if (attributes.isEmpty() || !attributes.tryRemoveFirstEntry(AttributeFormat.IDENTIFIERS_TAG, identifierBytes)) {
+            return false;
+        }
+        identifiers.decodeBytes(identifierBytes, 0);
+        return true;
     }
 
     /** Tells whether the request has an OrderID(37) other than {@code actualOrderId}. */

@@ -12,6 +12,7 @@ import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.table.AttributeMerger;
 import io.holdfast.engine.matching.table.Attributes;
 import io.holdfast.engine.matching.table.Text;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.TradeFields;
@@ -151,6 +152,9 @@ public final class ReportWriter {
     public void reportListedInstrument(Request request, Instrument instrument, int instrumentCount, boolean isLast) {
         startMarketStatus(request, Reason.NONE, MarketStatus.OPEN);
         report.setMarketValues(instrument.tickSize(), instrument.lotSize(), instrumentCount);
+        if (!instrument.identifiers().equals(InstrumentIdentifiers.NONE)) {
+            account = Text.fromString(MarketStatus.formatIdentifiers(instrument.identifiers()));
+        }
         report.setLastInResponse(isLast);
         publishMarketStatus(request, instrument.symbol());
     }

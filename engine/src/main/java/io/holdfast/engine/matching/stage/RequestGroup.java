@@ -131,6 +131,7 @@ public final class RequestGroup {
         request.origClOrdIdHash = getOrigClOrdIdHash(index);
         request.decodeRequest(bytes, getOffset(index));
         request.instrument = instruments.findInstrument(request.symbol, getInstrumentIndex(index), definitionCount);
+        instruments.applyIdentifiers(request);
     }
 
     /** Loads the requests' instruments into the CPU cache, with no branch on what it reads. The result is meaningless. */

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import java.util.Arrays;
 
@@ -35,6 +36,21 @@ public final class Attributes {
             return false;
         }
         System.arraycopy(bytes, offset, field, 0, getFieldLength());
+        completeField();
+        return true;
+    }
+
+    /** If the first entry has {@code tag} and a value that fills {@code value}, moves that there, and returns true. */
+    public boolean tryRemoveFirstEntry(int tag, byte[] value) {
+        int entryLength = AttributeFormat.ENTRY_HEADER_LENGTH + value.length;
+        if (length < entryLength
+                || ByteArrays.getUnsignedShort(field, LENGTH_SIZE) != tag
+                || field[LENGTH_SIZE + AttributeFormat.LENGTH_OFFSET] != value.length) {
+            return false;
+        }
+        System.arraycopy(field, LENGTH_SIZE + AttributeFormat.ENTRY_HEADER_LENGTH, value, 0, value.length);
+        length -= entryLength;
+        System.arraycopy(field, LENGTH_SIZE + entryLength, field, LENGTH_SIZE, length);
         completeField();
         return true;
     }

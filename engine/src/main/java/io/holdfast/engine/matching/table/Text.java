@@ -47,6 +47,15 @@ public final class Text {
         return length == 0;
     }
 
+    public void copyText(Text source) {
+        length = source.length;
+        word0 = source.word0;
+        word1 = source.word1;
+        word2 = source.word2;
+        word3 = source.word3;
+        word4 = source.word4;
+    }
+
     public void clear() {
         length = 0;
         word0 = 0;

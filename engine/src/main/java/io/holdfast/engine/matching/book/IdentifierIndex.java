@@ -1,0 +1,96 @@
+package io.holdfast.engine.matching.book;
+
+import io.holdfast.engine.matching.order.IdentifierCodes;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Request;
+import io.holdfast.engine.matching.table.Text;
+import io.holdfast.engine.memory.PagedRegion;
+import io.holdfast.engine.memory.StateMemory;
+import io.holdfast.protocol.InstrumentIdentifiers;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The instruments' ISINs, currencies and MICs: replicated records, and a heap index that applies those of a request. */
+final class IdentifierIndex {
+    private static final int RECORD_SIZE = 32;
+    private static final Text NO_SYMBOL = Text.fromString(InstrumentIdentifiers.NO_SYMBOL);
+
+    private final PagedRegion records;
+    private final SymbolTable symbols;
+    private final Int2ObjectHashMap<IdentifierCodes> codesByIndex = new Int2ObjectHashMap<>();
+
+    /** An instrument stays under an ISIN that it no longer has, so each candidate is compared. */
+    private final Long2ObjectHashMap<IntArrayList> indexesByIsinHash = new Long2ObjectHashMap<>();
+
+    IdentifierIndex(StateMemory memory, SymbolTable symbols) {
+        this.records = memory.getRegion("matching.instruments.identifiers");
+        this.symbols = symbols;
+    }
+
+    InstrumentIdentifiers loadIdentifiers(int index) {
+        byte[] bytes = new byte[InstrumentIdentifiers.ENCODED_LENGTH];
+        records.getBytes((long) index * RECORD_SIZE, new UnsafeBuffer(bytes), 0, bytes.length);
+        return InstrumentIdentifiers.decodeBytes(bytes);
+    }
+
+    void storeIdentifiers(int index, InstrumentIdentifiers identifiers) {
+        if (!identifiers.equals(loadIdentifiers(index))) {
+            records.putBytes(
+                    (long) index * RECORD_SIZE,
+                    new UnsafeBuffer(identifiers.encodeBytes()),
+                    0,
+                    InstrumentIdentifiers.ENCODED_LENGTH);
+        }
+    }
+
+    void indexInstrument(Instrument instrument) {
+        IdentifierCodes codes = IdentifierCodes.of(
+                instrument.identifiers().withDefaultIsin(instrument.symbol().toString()));
+        codesByIndex.put(instrument.index(), codes);
+        if (codes.hasIsin()) {
+            IntArrayList indexes =
+                    indexesByIsinHash.computeIfAbsent(codes.getIsinHash(), (long _) -> new IntArrayList());
+            if (!indexes.containsInt(instrument.index())) {
+                indexes.addInt(instrument.index());
+            }
+        }
+    }
+
+    /** Selects the instrument of a request without a symbol, or deselects one that its identifiers contradict. */
+    void applyIdentifiers(Request request) {
+        Instrument instrument = request.instrument;
+        if (instrument == null) {
+            int index = request.symbol.equals(NO_SYMBOL) ? findOnlyIndex(request.identifiers) : 0;
+            if (index > 0) {
+                request.instrument = symbols.getInstrument(index);
+                request.symbol.copyText(request.instrument.symbol());
+            }
+            return;
+        }
+        IdentifierCodes codes = Objects.requireNonNull(codesByIndex.get(instrument.index()));
+        if (codes.contradicts(request.identifiers) || (!codes.hasIsin() && findOnlyIndex(request.identifiers) != 0)) {
+            request.instrument = null;
+            request.hasInstrumentMismatch = true;
+        }
+    }
+
+    /** Returns the instrument with the ISIN of {@code requested} that it does not contradict, 0 for none, or -1 for several. */
+    private int findOnlyIndex(IdentifierCodes requested) {
+        IntArrayList candidates = indexesByIsinHash.get(requested.getIsinHash());
+        int result = 0;
+        for (int position = 0; candidates != null && position < candidates.size(); position++) {
+            int index = candidates.getInt(position);
+            IdentifierCodes codes = Objects.requireNonNull(codesByIndex.get(index));
+            if (codes.hasIsin()
+                    && codes.hasSameIsin(requested)
+                    && !codes.contradicts(requested)
+                    && !symbols.isSuperseded(index)) {
+                result = result == 0 ? index : -1;
+            }
+        }
+        return result;
+    }
+}
