@@ -82,7 +82,7 @@
     <field name="quantity" id="7" type="int64"/>
   </sbe:message>
 
-  <!-- A replace takes quantity from an order, which keeps its priority. -->
+  <!-- A replace, or an auction trade that another message shows, takes quantity from an order, which keeps its priority. -->
   <sbe:message name="OrderReduced" id="6">
     <field name="timestampNs" id="1" type="int64"/>
     <field name="flags" id="2" type="Flags"/>
@@ -119,7 +119,7 @@
     <field name="quantity" id="7" type="int64"/>
   </sbe:message>
 
-  <!-- Reserved: a trade that changes no visible order. -->
+  <!-- A trade that changes no visible order. -->
   <sbe:message name="HiddenTradeExecuted" id="9">
     <field name="timestampNs" id="1" type="int64"/>
     <field name="flags" id="2" type="Flags"/>
@@ -139,7 +139,7 @@
     <field name="quantity" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- Reserved: the result if the auction ended now. Both values are 0 if nothing would trade. -->
+  <!-- About once a second: the result if the auction ended now. Both values are 0 if nothing would trade. -->
   <sbe:message name="AuctionIndicated" id="11">
     <field name="timestampNs" id="1" type="int64"/>
     <field name="flags" id="2" type="Flags"/>

@@ -122,6 +122,8 @@
       <validValue name="SIDE_NOT_BUY_OR_SELL" sinceVersion="3" description="UNSUPPORTED_SIDE, with a text that includes short sales">46</validValue>
       <validValue name="REGULATORY_FIELDS_LIMIT" sinceVersion="4">47</validValue>
       <validValue name="INSTRUMENT_MISMATCH" sinceVersion="5" description="The ISIN, currency or MIC is not that of the symbol">48</validValue>
+      <validValue name="AUCTION_UNCROSSING" sinceVersion="5">49</validValue>
+      <validValue name="IMMEDIATE_ORDER_IN_AUCTION" sinceVersion="5">50</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
@@ -190,6 +192,15 @@
     <enum name="InstrumentPhase" encodingType="uint8" sinceVersion="5">
       <validValue name="CONTINUOUS">0</validValue>
       <validValue name="HALTED">1</validValue>
+      <validValue name="AUCTION">2</validValue>
+      <validValue name="CLOSING_AUCTION">3</validValue>
+    </enum>
+    <!-- OPENING also reopens after a halt. -->
+    <enum name="AuctionKind" encodingType="uint8" sinceVersion="5">
+      <validValue name="NONE">0</validValue>
+      <validValue name="OPENING">1</validValue>
+      <validValue name="CLOSING">2</validValue>
+      <validValue name="VOLATILITY">3</validValue>
     </enum>
     <!-- The result of an operator command. -->
     <enum name="CommandOutcome" encodingType="uint8">
@@ -449,6 +460,8 @@
     <field name="isin" id="14" type="Isin" sinceVersion="5" description="Empty if the instrument has none, like the next two"/>
     <field name="currency" id="15" type="Currency" sinceVersion="5"/>
     <field name="mic" id="16" type="Mic" sinceVersion="5"/>
+    <field name="auctionKind" id="17" type="AuctionKind" sinceVersion="5" description="Only in a listing"/>
+    <field name="auctionEndTimeNs" id="18" type="int64" sinceVersion="5" description="Only in a listing of an auction: see AuctionTimes.java"/>
     <data name="symbol" id="8" type="Text"/>
   </sbe:message>
 
@@ -1536,8 +1549,18 @@
 
   <sbe:message name="SetInstrumentPhase" id="441" sinceVersion="5">
     <field name="phase" id="1" type="InstrumentPhase"/>
+    <field name="durationNs" id="4" type="int64" description="If positive, an auction ends by itself after this time"/>
     <data name="symbols" id="2" type="Attributes" description="Separated by tabs, or empty for all instruments"/>
     <data name="reason" id="3" type="Text"/>
+  </sbe:message>
+
+  <!-- Uncrosses the auctions whose end has come, earliest first, up to a fixed amount of work. -->
+  <sbe:message name="UncrossAuctions" id="446" sinceVersion="5"/>
+
+  <!-- Gives the feeds the indicative price of each auction in a range of instrument indexes. -->
+  <sbe:message name="IndicateAuctions" id="447" sinceVersion="5">
+    <field name="firstIndex" id="1" type="int32"/>
+    <field name="indexCount" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Cancels the open orders that match all fields other than 0 or empty. At least one is needed. -->

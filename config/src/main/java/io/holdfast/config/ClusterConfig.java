@@ -163,7 +163,8 @@ public record ClusterConfig(
 
     /** Returns the lowest cluster version that keeps every column of the definitions. */
     public int getRequiredVersion() {
-        boolean hasVersion5Session = sessions.stream().anyMatch(SessionDefinition::mifidFields);
+        boolean hasVersion5Session =
+                sessions.stream().anyMatch(session -> session.mifidFields() || session.tradesOnly());
         return instruments.stream()
                 .mapToInt(InstrumentDefinition::getRequiredVersion)
                 .reduce(hasVersion5Session ? ClusterVersion.V5 : ClusterVersion.MIN_SERVED, Math::max);

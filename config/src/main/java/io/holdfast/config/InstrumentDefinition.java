@@ -3,6 +3,7 @@ package io.holdfast.config;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -96,6 +97,8 @@ public record InstrumentDefinition(
                 .resetsReferencePrice(resetsReferencePrice)
                 .activeReferencePrice(0)
                 .isReferencePriceCarriedOver(Flag.FALSE)
+                .auctionKind(AuctionKind.NONE)
+                .auctionEndTimeNs(0)
                 .symbol(symbol);
         identifiers.encodeFields(encoder);
         return Messages.HEADER_LENGTH + encoder.encodedLength();

@@ -1,5 +1,7 @@
 package io.holdfast.config;
 
+import io.holdfast.protocol.AuctionTimes;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -11,9 +13,14 @@ import org.agrona.DirectBuffer;
  *
  * @param activeReferencePrice the reference price in force; empty if there is none, or if the matcher's release does not tell
  * @param isReferencePriceCarriedOver whether that price was set before the last close
+ * @param auctionEndTimeNs unless {@code auctionKind} is NONE, a log time or one of {@link AuctionTimes}
  */
 public record ListedInstrument(
-        InstrumentDefinition definition, OptionalLong activeReferencePrice, boolean isReferencePriceCarriedOver) {
+        InstrumentDefinition definition,
+        OptionalLong activeReferencePrice,
+        boolean isReferencePriceCarriedOver,
+        AuctionKind auctionKind,
+        long auctionEndTimeNs) {
 
     /** Reads the DefineInstrument whose header is at {@code offset}. */
     public static ListedInstrument decodeMessage(DirectBuffer buffer, int offset) {
@@ -23,12 +30,19 @@ public record ListedInstrument(
         return new ListedInstrument(
                 InstrumentDefinition.decodeMessage(buffer, offset),
                 activePrice > 0 ? OptionalLong.of(activePrice) : OptionalLong.empty(),
-                decoder.isReferencePriceCarriedOver() == Flag.TRUE);
+                decoder.isReferencePriceCarriedOver() == Flag.TRUE,
+                decoder.auctionKind() == AuctionKind.NULL_VAL ? AuctionKind.NONE : decoder.auctionKind(),
+                decoder.auctionEndTimeNs());
     }
 
     /** Tells whether trades have moved the band away from a reference price that {@code row} repeats. */
     public boolean hasMovedFrom(InstrumentDefinition row) {
         long price = row.band().referencePrice();
         return price != 0 && price == definition.band().referencePrice() && activeReferencePrice.orElse(price) != price;
+    }
+
+    /** Tells whether an operator has ended the auction, whose uncross is yet to come. */
+    public boolean awaitsUncross() {
+        return auctionEndTimeNs == AuctionTimes.IMMEDIATELY && !definition.halted();
     }
 }

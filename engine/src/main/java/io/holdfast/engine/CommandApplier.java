@@ -20,6 +20,7 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.IndicateAuctionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsDecoder;
@@ -36,6 +37,7 @@ import io.holdfast.protocol.sbe.SetSequenceNumbersDecoder;
 import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
+import io.holdfast.protocol.sbe.UncrossAuctionsDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -123,6 +125,13 @@ final class CommandApplier {
                 advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case UncrossAuctionsDecoder.TEMPLATE_ID -> {
+                return supervision.uncrossAuctions(timestampNs);
+            }
+            case IndicateAuctionsDecoder.TEMPLATE_ID -> {
+                return supervision.indicateAuctions(
+                        new IndicateAuctionsDecoder().wrapAndApplyHeader(buffer, offset, header));
+            }
             case OperatorCommandDecoder.TEMPLATE_ID -> {
                 return applyOperatorCommand(timestampNs, buffer, offset);
             }
@@ -191,7 +200,8 @@ final class CommandApplier {
                         .wrapAndApplyHeader(buffer, offset, header)
                         .dayCount());
             case SetInstrumentPhaseDecoder.TEMPLATE_ID ->
-                supervision.setPhase(new SetInstrumentPhaseDecoder().wrapAndApplyHeader(buffer, offset, header));
+                supervision.setPhase(
+                        new SetInstrumentPhaseDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CancelOrdersDecoder.TEMPLATE_ID ->
                 supervision.cancelOrders(
                         new CancelOrdersDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);

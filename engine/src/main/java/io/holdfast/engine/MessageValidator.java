@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.DefineVenueDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.InboundTimeDecoder;
+import io.holdfast.protocol.sbe.IndicateAuctionsDecoder;
 import io.holdfast.protocol.sbe.JournalMarkDecoder;
 import io.holdfast.protocol.sbe.LogonDecoder;
 import io.holdfast.protocol.sbe.LogonSeriesDecoder;
@@ -49,6 +50,7 @@ import io.holdfast.protocol.sbe.SetStorageQuotaDecoder;
 import io.holdfast.protocol.sbe.StageDefinitionsDecoder;
 import io.holdfast.protocol.sbe.SuspendSessionDecoder;
 import io.holdfast.protocol.sbe.TickDecoder;
+import io.holdfast.protocol.sbe.UncrossAuctionsDecoder;
 import io.holdfast.protocol.sbe.VerifyChecksumDecoder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -94,6 +96,8 @@ public final class MessageValidator {
                 ClientLostDecoder.class,
                 TickDecoder.class,
                 ClockStepDecoder.class,
+                UncrossAuctionsDecoder.class,
+                IndicateAuctionsDecoder.class,
                 RefuseStatusJobsDecoder.class,
                 ConfirmSuspensionDecoder.class,
                 OperatorCommandDecoder.class,

@@ -1,12 +1,15 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.Auctions;
 import io.holdfast.engine.matching.OperatorCancel;
 import io.holdfast.engine.matching.OrderFilter;
 import io.holdfast.engine.matching.Supervision;
 import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.protocol.AuctionTimes;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.IndicateAuctionsDecoder;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
 import java.util.ArrayDeque;
@@ -20,22 +23,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Applies SetInstrumentPhase and CancelOrders in resumable steps, between which no other command runs and no snapshot starts. */
+/** Applies the commands on phases, auctions and open orders in resumable steps, between which no other command runs and no snapshot starts. */
 final class SupervisionApplier {
     // What counts against the step budget, in orders.
     private static final int OPERATIONS_PER_INSTRUMENT = 8;
     private static final int OPERATIONS_PER_CANCEL_STEP = 256;
+    private static final int OPERATIONS_PER_AUCTION_STEP = 16;
 
     private static final int VISITS_PER_CANCEL_STEP = 1024;
+    private static final long MAX_AUCTION_DURATION_NS = TimeUnit.DAYS.toNanos(1);
 
     /** The history names this many symbols of each previous phase. */
     private static final int MAX_NAMED_SYMBOL_COUNT = 20;
 
     private final EngineState state;
     private final Supervision supervision;
+    private final Auctions auctions;
     private final StepBudget budget;
     private final CommandEffect effect;
 
@@ -48,17 +56,18 @@ final class SupervisionApplier {
     SupervisionApplier(EngineState state, StepBudget budget, CommandEffect effect) {
         this.state = state;
         this.supervision = state.matching.getSupervision();
+        this.auctions = state.matching.getAuctions();
         this.budget = budget;
         this.effect = effect;
     }
 
     /** Returns null if the command is unfinished and must be passed again. */
     @Nullable
-    CommandOutcome setPhase(SetInstrumentPhaseDecoder command) {
+    CommandOutcome setPhase(SetInstrumentPhaseDecoder command, long timestampNs) {
         Optional<InstrumentPhase> phase = Arrays.stream(InstrumentPhase.values())
                 .filter(value -> value != InstrumentPhase.NULL_VAL && value.value() == command.phaseRaw())
                 .findFirst();
-        if (phase.isEmpty()) {
+        if (phase.isEmpty() || command.durationNs() > MAX_AUCTION_DURATION_NS) {
             return CommandOutcome.INVALID;
         }
         if (pendingInstruments.isEmpty() && !tryQueueInstruments(command.symbols())) {
@@ -67,8 +76,12 @@ final class SupervisionApplier {
         while (!pendingInstruments.isEmpty()) {
             Instrument instrument = pendingInstruments.remove();
             instrumentsByPreviousPhase
-                    .computeIfAbsent(supervision.setPhase(instrument.index(), phase.get()), _ -> new ArrayList<>())
+                    .computeIfAbsent(auctions.getPhase(instrument.index()), _ -> new ArrayList<>())
                     .add(instrument);
+            auctions.setPhase(
+                    instrument.index(),
+                    phase.get(),
+                    command.durationNs() > 0 ? timestampNs + command.durationNs() : AuctionTimes.NEVER);
             budget.chargeOperations(OPERATIONS_PER_INSTRUMENT);
             if (budget.isExhausted() && !pendingInstruments.isEmpty()) {
                 return null;
@@ -104,6 +117,26 @@ final class SupervisionApplier {
         long orderCount = runningCancel.getOrderCount();
         effect.setResult(orderCount, orderCount + (orderCount == 1 ? " order" : " orders") + ": open -> cancelled");
         return CommandOutcome.OK;
+    }
+
+    /** Returns false if the command is unfinished and must be passed again. */
+    boolean uncrossAuctions(long timestampNs) {
+        return runAuctionSteps(() -> auctions.runUncrossStep(timestampNs));
+    }
+
+    /** Returns false if the command is unfinished and must be passed again. */
+    boolean indicateAuctions(IndicateAuctionsDecoder command) {
+        return runAuctionSteps(() -> auctions.runIndicationStep(command.firstIndex(), command.indexCount()));
+    }
+
+    private boolean runAuctionSteps(BooleanSupplier runStep) {
+        while (!runStep.getAsBoolean()) {
+            budget.chargeOperations(OPERATIONS_PER_AUCTION_STEP);
+            if (budget.isExhausted()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Queues none if one is unknown. */

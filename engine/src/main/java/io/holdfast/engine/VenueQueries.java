@@ -67,6 +67,20 @@ public final class VenueQueries {
         return getState().matching.getControls().getNextChangeNs();
     }
 
+    /** Tells whether an instrument is in an auction that is not halted. */
+    public boolean hasRunningAuctions() {
+        return getState().matching.getAuctions().hasRunningAuctions();
+    }
+
+    /** Returns the log time from which an UncrossAuctions has work, or {@link AuctionTimes#NEVER}. */
+    public long getNextAuctionEndNs() {
+        return getState().matching.getAuctions().getNextEndTimeNs();
+    }
+
+    public int getHighestInstrumentIndex() {
+        return getState().matching.getSupervision().getHighestInstrumentIndex();
+    }
+
     public boolean isVenueDefined() {
         return getSequenceLease() > 0;
     }

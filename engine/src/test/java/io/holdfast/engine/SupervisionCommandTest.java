@@ -79,6 +79,7 @@ class SupervisionCommandTest {
         return TestMessages.encodeMessage(buffer -> new SetInstrumentPhaseEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .phase(phase)
+                .durationNs(0)
                 .symbols(symbols)
                 .reason("")
                 .limit());

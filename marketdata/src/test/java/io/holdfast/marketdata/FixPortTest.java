@@ -132,7 +132,7 @@ class FixPortTest {
                 "|281=4|", createRequest("id", '7', 0, "0", FIRST_SYMBOL),
                 "|281=5|", createRequest("id", '1', 1001, "0", FIRST_SYMBOL),
                 "|281=6|", fullRefresh,
-                "|281=8|", createRequest("id", '1', 0, "04", FIRST_SYMBOL),
+                "|281=8|", createRequest("id", '1', 0, "07", FIRST_SYMBOL),
                 "|58=NoRelatedSym(146)", createRequest("id", '1', 0, "0", List.of()),
                 "|58=No subscription", createRequest("id", '2', 0, "0", FIRST_SYMBOL));
         requestsByExpectedField.forEach((expectedField, request) -> {

@@ -160,6 +160,7 @@ final class EngineAgent implements Agent {
                 proposer,
                 liveness,
                 this::mayCauseReports,
+                lossGate::admitsOrders,
                 // A new cluster has no earlier release with which an absent node could return.
                 () -> engine.getVenue().isVenueDefined()
                         ? peerVersions.getCommonVersion()

@@ -40,6 +40,12 @@ public interface BookListener {
     /** Changes no book. */
     void onTradeCancelled(int instrumentId, long tradeId, long price, int quantity);
 
+    /** A trade that changes no visible order. */
+    void onHiddenTrade(int instrumentId, long tradeId, long price, int quantity);
+
+    /** The result if the auction ended now. Both values are 0 if nothing would trade. */
+    void onAuctionIndicated(int instrumentId, long price, long volume);
+
     /** Also called for orders that are not visible: those that never rested, and those that an earlier call has removed. */
     void onOrderRemoved(long orderId);
 

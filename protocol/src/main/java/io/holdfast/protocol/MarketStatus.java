@@ -18,6 +18,7 @@ public final class MarketStatus {
     public static final byte OPEN = 'o';
     public static final byte CLOSED = 'c';
     public static final byte HALTED = 'h';
+    public static final byte AUCTION = 'a';
 
     private MarketStatus() {}
 

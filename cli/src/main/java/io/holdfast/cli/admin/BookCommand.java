@@ -16,6 +16,9 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast book}. */
 @Command(name = "book", description = "Print an instrument's price levels, best first.")
 public final class BookCommand extends AdminCommand {
+    /** Of the market orders that rest in an auction. */
+    private static final long MARKET_PRICE = 0;
+
     @Parameters(paramLabel = "SYMBOL", description = "The instrument's symbol.")
     private String symbol = "";
 
@@ -31,12 +34,21 @@ public final class BookCommand extends AdminCommand {
                         .addValue("ask", getValue(asks, index, "price"))
                         .addValue("ask_quantity", getValue(asks, index, "quantity")))
                 .toList();
-        output.printResult(
-                Output.formatTable(lines), new Row().addRows("bids", bids).addRows("asks", asks));
+        Row result = new Row().addRows("bids", bids).addRows("asks", asks);
+        String text = Output.formatTable(lines);
+        long marketBuyQuantity = book.bids().getOrDefault(MARKET_PRICE, 0L);
+        long marketSellQuantity = book.asks().getOrDefault(MARKET_PRICE, 0L);
+        if (marketBuyQuantity != 0 || marketSellQuantity != 0) {
+            result.addValue("market_buy_quantity", marketBuyQuantity)
+                    .addValue("market_sell_quantity", marketSellQuantity);
+            text += "\nMarket orders buy " + marketBuyQuantity + " and sell " + marketSellQuantity + ".";
+        }
+        output.printResult(text, result);
     }
 
     private static List<Row> createLevels(Map<Long, Long> quantitiesByPrice) {
         return quantitiesByPrice.entrySet().stream()
+                .filter(level -> level.getKey() != MARKET_PRICE)
                 .map(level -> new Row()
                         .addValue("price", InstrumentsFile.formatPrice(level.getKey()))
                         .addValue("quantity", level.getValue()))

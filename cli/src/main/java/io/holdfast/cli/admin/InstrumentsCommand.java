@@ -6,14 +6,18 @@ import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Output;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.control.operator.RowChange;
 import io.holdfast.control.operator.RowEditor;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.protocol.AuctionTimes;
+import io.holdfast.protocol.sbe.AuctionKind;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -61,8 +65,20 @@ public final class InstrumentsCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
             output.printRows(client.listInstrumentStates().stream()
-                    .map(listed -> createRow(listed.definition(), listed.activeReferencePrice()))
+                    .map(ListInstruments::createListedRow)
                     .toList());
+        }
+
+        private static Row createListedRow(ListedInstrument listed) {
+            boolean hasAuction = listed.auctionKind() != AuctionKind.NONE;
+            long endTimeNs = listed.auctionEndTimeNs();
+            boolean hasEnd = hasAuction && endTimeNs != AuctionTimes.NEVER && endTimeNs != AuctionTimes.IMMEDIATELY;
+            String phase = hasAuction ? "auction" : "continuous";
+            return createRow(listed.definition(), listed.activeReferencePrice())
+                    .addValue("phase", listed.definition().halted() ? "halted" : phase)
+                    .addValue(
+                            "auction", hasAuction ? listed.auctionKind().name().toLowerCase(Locale.ROOT) : null)
+                    .addValue("auction_end", hasEnd ? Output.formatTime(endTimeNs) : null);
         }
     }
 

@@ -11,9 +11,12 @@ import io.holdfast.control.operator.RowChange;
 import io.holdfast.control.operator.RowEditor;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.protocol.sbe.InstrumentPhase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,10 +27,12 @@ import picocli.CommandLine.Parameters;
 final class PhaseCommand extends AdminCommand {
     enum Phase {
         CONTINUOUS,
-        HALTED
+        HALTED,
+        AUCTION,
+        CLOSING_AUCTION
     }
 
-    @Parameters(index = "0", paramLabel = "PHASE", description = "continuous or halted.")
+    @Parameters(index = "0", paramLabel = "PHASE", description = "auction, closing_auction, continuous or halted.")
     private Phase phase = Phase.HALTED;
 
     @Parameters(index = "1..*", paramLabel = "SYMBOL", description = "The instruments' symbols.")
@@ -35,6 +40,9 @@ final class PhaseCommand extends AdminCommand {
 
     @Option(names = "--all", description = "Select every instrument.")
     private boolean selectsAll;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "End the auction by itself after this time.")
+    private @Nullable Integer durationS;
 
     @Mixin
     private final ReasonOption reason = new ReasonOption();
@@ -49,8 +57,8 @@ final class PhaseCommand extends AdminCommand {
         if (selectsAll != symbols.isEmpty()) {
             throw new IllegalArgumentException("expected either SYMBOL or --all");
         }
-        DirectBuffer command =
-                MarketClient.encodeSetPhase(InstrumentPhase.valueOf(phase.name()), symbols, reason.getReason());
+        DirectBuffer command = MarketClient.encodeSetPhase(
+                InstrumentPhase.valueOf(phase.name()), getDuration(), symbols, reason.getReason());
         MarketClient.requireSupport(client.queryLeader());
         RowEditor.commitEdit(file, client, "the change of the phase", leader -> {
             List<InstrumentDefinition> instruments = client.listInstruments(leader);
@@ -60,10 +68,29 @@ final class PhaseCommand extends AdminCommand {
                     .map(instrument -> instrument.withHalted(phase == Phase.HALTED))
                     .toList();
             return new RowEditor.Edit(command, () -> {
-                printResult(selected.size());
                 saveHalts(file, selected);
+                if (phase == Phase.CONTINUOUS) {
+                    new MarketClient(client)
+                            .waitForUncross(selected.stream()
+                                    .map(InstrumentDefinition::symbol)
+                                    .collect(Collectors.toSet()));
+                }
+                printResult(selected.size());
             });
         });
+    }
+
+    private Duration getDuration() {
+        if (durationS == null) {
+            return Duration.ZERO;
+        }
+        if (phase == Phase.CONTINUOUS
+                || phase == Phase.HALTED
+                || durationS < 1
+                || durationS > Duration.ofDays(1).toSeconds()) {
+            throw new IllegalArgumentException("--duration needs an auction, and a value from 1 to 86400");
+        }
+        return Duration.ofSeconds(durationS);
     }
 
     private void printResult(int instrumentCount) {

@@ -3,6 +3,7 @@ package io.holdfast.control.operator;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
 import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
@@ -16,6 +17,7 @@ import io.holdfast.protocol.sbe.ListOrdersEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SetInstrumentPhaseEncoder;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,8 @@ import org.agrona.DirectBuffer;
 public final class MarketClient {
     /** The symbols of one SetInstrumentPhase, which leave room for its reason in a command. */
     private static final int MAX_SYMBOLS_LENGTH = 3600;
+
+    private static final Duration UNCROSS_TIMEOUT = Duration.ofSeconds(30);
 
     /** The quantity at each price, best first. */
     public record Book(SequencedMap<Long, Long> bids, SequencedMap<Long, Long> asks) {}
@@ -47,8 +51,9 @@ public final class MarketClient {
         this.client = client;
     }
 
-    /** {@code symbols} is empty for all instruments. */
-    public static DirectBuffer encodeSetPhase(InstrumentPhase phase, Collection<String> symbols, String reason) {
+    /** {@code symbols} is empty for all instruments. An auction with a positive {@code duration} ends by itself. */
+    public static DirectBuffer encodeSetPhase(
+            InstrumentPhase phase, Duration duration, Collection<String> symbols, String reason) {
         String symbolText = String.join(Messages.SYMBOL_SEPARATOR, symbols);
         if (symbolText.length() > MAX_SYMBOLS_LENGTH) {
             throw new IllegalArgumentException("the symbols have " + symbolText.length()
@@ -57,6 +62,7 @@ public final class MarketClient {
         return Requests.encodeMessage((buffer, header) -> new SetInstrumentPhaseEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .phase(phase)
+                .durationNs(duration.toNanos())
                 .symbols(symbolText)
                 .reason(reason)
                 .limit());
@@ -72,6 +78,19 @@ public final class MarketClient {
         Set<String> knownSymbols =
                 instruments.stream().map(InstrumentDefinition::symbol).collect(Collectors.toSet());
         symbols.forEach(symbol -> requireName("instrument", symbol, knownSymbols.contains(symbol)));
+    }
+
+    /** Waits for the uncross of each auction among {@code symbols} that an operator has ended. */
+    public void waitForUncross(Set<String> symbols) {
+        if (!Polling.waitUntil(
+                () -> client.listInstrumentStates().stream()
+                        .noneMatch(listed -> listed.awaitsUncross()
+                                && symbols.contains(listed.definition().symbol())),
+                UNCROSS_TIMEOUT)) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "the auction's end is committed, and its uncross still waits for overdue cancels or for 'holdfast resume'");
+        }
     }
 
     public Book readBook(String symbol) {

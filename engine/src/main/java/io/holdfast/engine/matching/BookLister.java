@@ -42,7 +42,7 @@ public final class BookLister {
         } else {
             sink.onLevel(isBuy, price, 0, /* isContinuation= */ false);
             int order = state.books.getFirstOrderAbove(
-                    instrument.getBook(isBuy), instrument.toLevelKey(isBuy, price) - 1, Long.MAX_VALUE);
+                    instrument.getBook(isBuy), instrument.toRestingKey(isBuy, price) - 1, Long.MAX_VALUE);
             nextCursor = listLevels(isBuy, order, /* isContinuation= */ false);
         }
         return nextCursor == 0 && (cursor == 0 || isBuy) ? listSide(/* isBuy= */ false) : nextCursor;

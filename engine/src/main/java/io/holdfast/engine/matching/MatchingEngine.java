@@ -38,6 +38,9 @@ public final class MatchingEngine {
     /** The capacity that the queue of {@link #startGroup} needs. */
     public static final int MAX_PREFETCH_LINE_COUNT = 16 * RequestGroup.MAX_SIZE;
 
+    /** The trades of one instrument in one entry, which keep all other orders waiting. */
+    private static final int UNCROSS_QUANTA_PER_ENTRY = 128;
+
     /** Freeing a record writes no report, so a step can free more records than it can cancel orders. */
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
 
@@ -52,6 +55,7 @@ public final class MatchingEngine {
     private final RequestHandler handler;
     private final VenueControls controls;
     private final Supervision supervision;
+    private final Auctions auctions;
     private final FeedSessions feedSessions;
     private final TradeCanceller tradeCanceller;
     private final InstrumentMerger instrumentMerger;
@@ -120,7 +124,8 @@ public final class MatchingEngine {
                 new DropCopyStatus(state, resolver, sweeps, reports, sink::isVenueDropCopy),
                 reports);
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
-        supervision = new Supervision(state, closer, sweeps, statusPublisher, reports);
+        supervision = new Supervision(state, closer, sweeps, reports);
+        auctions = new Auctions(state, closer, matcher, statusPublisher, reports, UNCROSS_QUANTA_PER_ENTRY * quantum);
         feedSessions = new FeedSessions(
                 state.bookEvents,
                 state.counters,
@@ -128,7 +133,7 @@ public final class MatchingEngine {
                 state.instruments,
                 state.books,
                 state.barriers,
-                sweeps::hasWork);
+                () -> sweeps.hasWork() || auctions.hasAuctions());
         tradeCanceller = new TradeCanceller(memory, state, closer, reports);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
@@ -154,8 +159,7 @@ public final class MatchingEngine {
         CommandOutcome outcome = state.instruments.defineInstrument(definition);
         Instrument current = state.instruments.findInstrument(definition);
         if (current != null) {
-            statusPublisher.onInstrumentDefined(previous, current);
-            state.bookEvents.onInstrumentDefined(previous, current);
+            auctions.onInstrumentDefined(previous, current);
         }
         state.depthIndex.dropDepthsWithOtherTickSize();
         return outcome;
@@ -189,6 +193,10 @@ public final class MatchingEngine {
 
     public TradeCanceller getTradeCanceller() {
         return tradeCanceller;
+    }
+
+    public Auctions getAuctions() {
+        return auctions;
     }
 
     public FeedSessions getFeedSessions() {

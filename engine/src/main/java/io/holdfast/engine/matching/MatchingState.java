@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.AuctionTable;
 import io.holdfast.engine.matching.book.DepthIndex;
 import io.holdfast.engine.matching.book.Instruments;
 import io.holdfast.engine.matching.book.OrderBooks;
@@ -50,6 +51,7 @@ final class MatchingState {
     final Firms firms;
     final TradingHours hours;
     final PriceBands bands;
+    final AuctionTable auctionTable;
     final StatusSubscriptions subscriptions;
     final Instruments instruments;
     final Orders orders;
@@ -84,7 +86,9 @@ final class MatchingState {
         policies = new SessionPolicies(memory);
         hours = new TradingHours(memory);
         bands = new PriceBands(memory);
-        instruments = new Instruments(memory, texts, levels, bands, stages.getDecoder()::onInstrumentDefined);
+        auctionTable = new AuctionTable(memory);
+        instruments =
+                new Instruments(memory, texts, levels, bands, auctionTable, stages.getDecoder()::onInstrumentDefined);
         rules = new MatchingRules(new ActiveVersion(memory));
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);

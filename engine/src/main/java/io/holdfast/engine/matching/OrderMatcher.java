@@ -78,6 +78,10 @@ final class OrderMatcher {
 
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
+        if (instrument.isInAuction()) {
+            restInAuction(sessionId, order);
+            return;
+        }
         taker.setOrder(sessionId, order, instrument);
         taker.checksNotionalAtFills = taker.isMarketOrder || state.rules.isVersion4Active();
         if (!taker.hasBand) {
@@ -87,6 +91,15 @@ final class OrderMatcher {
         } else {
             phase = Phase.CLEARING;
         }
+    }
+
+    /** The book may be crossed, and has no depth index meanwhile. */
+    private void restInAuction(int sessionId, int order) {
+        state.sessionOrders.addOrder(sessionId, order);
+        if (state.bookEvents.isVisible(order)) {
+            state.bookEvents.onOrderAdded(sessionId, order);
+        }
+        books.addOrder(sessionId, order);
     }
 
     /** A killed order cancels no maker, so CLEARING follows only if the makers within the band suffice. */
@@ -236,7 +249,7 @@ final class OrderMatcher {
         }
     }
 
-    private void fillOrder(int sessionId, int order, long tradeId, int quantity, long price, byte liquidity) {
+    void fillOrder(int sessionId, int order, long tradeId, int quantity, long price, byte liquidity) {
         orders.addFill(order, quantity, price);
         state.firms.addFill(sessionId, order, quantity);
         if (orders.getLeavesQuantity(order) == 0) {

@@ -92,7 +92,7 @@ final class RequestValidator {
 
     /** Like a cancel, a replace that ends its order is subject to no halt, limit or budget. */
     private Reason validateReplace(Request request, int order, Instrument instrument, boolean endsOrder) {
-        if (request.orderType != OrderType.LIMIT) {
+        if (request.orderType != OrderType.LIMIT || orders.isMarketOrder(order)) {
             return Reason.UNSUPPORTED_ORDER_TYPE;
         }
         if (!request.keepsTimeInForce
@@ -176,6 +176,12 @@ final class RequestValidator {
         if (instrument.halted()) {
             return Reason.INSTRUMENT_HALTED;
         }
+        if (instrument.isInAuction() && state.auctionTable.getPrice(instrument.index()) != 0) {
+            return Reason.AUCTION_UNCROSSING;
+        }
+        if (instrument.isInAuction() && request.isImmediate()) {
+            return Reason.IMMEDIATE_ORDER_IN_AUCTION;
+        }
         if (!instrument.isValidQuantity(request.quantity)) {
             return Reason.INVALID_QUANTITY;
         }
@@ -183,6 +189,7 @@ final class RequestValidator {
             return Reason.INVALID_PRICE;
         }
         if (request.orderType == OrderType.LIMIT
+                && !instrument.isInAuction()
                 && state.bands.isBeyondBand(instrument, request.side == FixCodes.BUY, request.price)) {
             return Reason.OUTSIDE_PRICE_BAND;
         }

@@ -83,7 +83,8 @@ final class StatusPublisher {
         if (previous == null || !previous.isListedLike(current)) {
             addChange(RequestType.SECURITY_LIST, current.index());
         }
-        if ((previous != null && previous.halted()) != current.halted()) {
+        if ((previous == null ? MarketStatus.OPEN : previous.getMarketStatus(/* isVenueOpen= */ true))
+                != current.getMarketStatus(/* isVenueOpen= */ true)) {
             addChange(RequestType.SECURITY_STATUS, current.index());
         }
     }

@@ -4,7 +4,6 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.report.ReportSink;
 import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.engine.matching.table.Text;
-import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +13,12 @@ public final class Supervision {
     private final MatchingState state;
     private final OrderCloser closer;
     private final SweepScheduler sweeps;
-    private final StatusPublisher statusPublisher;
     private final ReportWriter reports;
 
-    Supervision(
-            MatchingState state,
-            OrderCloser closer,
-            SweepScheduler sweeps,
-            StatusPublisher statusPublisher,
-            ReportWriter reports) {
+    Supervision(MatchingState state, OrderCloser closer, SweepScheduler sweeps, ReportWriter reports) {
         this.state = state;
         this.closer = closer;
         this.sweeps = sweeps;
-        this.statusPublisher = statusPublisher;
         this.reports = reports;
     }
 
@@ -34,21 +26,15 @@ public final class Supervision {
         return state.instruments.findInstrument(Text.fromString(symbol));
     }
 
+    public int getHighestInstrumentIndex() {
+        return state.instruments.getCount();
+    }
+
     public List<Instrument> listInstruments() {
         return IntStream.rangeClosed(1, state.instruments.getCount())
                 .filter(index -> !state.instruments.isSuperseded(index))
                 .mapToObj(state.instruments::getInstrument)
                 .toList();
-    }
-
-    /** Returns the previous phase. */
-    public InstrumentPhase setPhase(int instrumentIndex, InstrumentPhase phase) {
-        Instrument previous = state.instruments.getInstrument(instrumentIndex);
-        state.instruments.setHalted(instrumentIndex, phase == InstrumentPhase.HALTED);
-        Instrument current = state.instruments.getInstrument(instrumentIndex);
-        statusPublisher.onInstrumentDefined(previous, current);
-        state.bookEvents.onInstrumentDefined(previous, current);
-        return previous.halted() ? InstrumentPhase.HALTED : InstrumentPhase.CONTINUOUS;
     }
 
     public OperatorCancel startCancel(OrderFilter filter, long timestampNs) {

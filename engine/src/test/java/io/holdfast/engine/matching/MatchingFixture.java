@@ -11,6 +11,7 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.AuctionTimes;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
@@ -25,6 +26,7 @@ import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.FirmInfoDecoder;
 import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
@@ -377,5 +379,27 @@ public final class MatchingFixture {
 
     private static ReportDecoder wrapReport(DirectBuffer encoded, int offset) {
         return new ReportDecoder().wrapAndApplyHeader(encoded, offset, new MessageHeaderDecoder());
+    }
+
+    void setPhase(InstrumentPhase phase) {
+        engine.getAuctions().setPhase(1, phase, AuctionTimes.NEVER);
+    }
+
+    /** Applies one UncrossAuctions. */
+    List<TestReport> applyUncross() {
+        while (!engine.getAuctions().runUncrossStep(timestampNs)) {
+            resumeCount++;
+        }
+        return takeReports();
+    }
+
+    /** Ends the auction of AAA. */
+    List<TestReport> uncrossBook() {
+        setPhase(InstrumentPhase.CONTINUOUS);
+        List<TestReport> uncrossReports = new ArrayList<>();
+        while (engine.getAuctions().getNextEndTimeNs() <= timestampNs) {
+            uncrossReports.addAll(applyUncross());
+        }
+        return uncrossReports;
     }
 }

@@ -24,6 +24,7 @@ final class MarketStatusWriter {
     // Values of SecurityTradingStatus(326).
     private static final int TRADING_HALT = 2;
     private static final int RESUME = 3;
+    private static final int PRICE_INDICATION = 5;
     private static final int READY_TO_TRADE = 17;
     private static final int NOT_AVAILABLE = 18;
     private static final int UNKNOWN_SECURITY = 20;
@@ -79,6 +80,7 @@ final class MarketStatusWriter {
         int status = switch (report.ordStatus()) {
             case MarketStatus.OPEN -> isUnsolicited(report) ? RESUME : READY_TO_TRADE;
             case MarketStatus.HALTED -> TRADING_HALT;
+            case MarketStatus.AUCTION -> PRICE_INDICATION;
             case MarketStatus.CLOSED -> NOT_AVAILABLE;
             default -> UNKNOWN_SECURITY;
         };

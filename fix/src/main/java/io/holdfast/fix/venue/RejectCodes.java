@@ -31,6 +31,7 @@ final class RejectCodes {
                     UNSUPPORTED_TIME_IN_FORCE,
                     UNSUPPORTED_SCOPE,
                     INSTRUMENT_MISMATCH,
+                    IMMEDIATE_ORDER_IN_AUCTION,
                     UNSUPPORTED_INSTRUCTION -> 11;
             case INVALID_QUANTITY -> 13;
             case OUTSIDE_PRICE_BAND -> version == FixVersion.FIX_5_0_SP2 ? 16 : OTHER;

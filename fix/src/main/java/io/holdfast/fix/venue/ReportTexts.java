@@ -79,6 +79,8 @@ final class ReportTexts {
             case UNKNOWN_SYMBOL -> "Unknown Symbol(55)";
             case INSTRUMENT_MISMATCH -> "ISIN, Currency(15) or MIC is not that of the Symbol(55)";
             case INSTRUMENT_HALTED -> "Instrument is halted";
+            case AUCTION_UNCROSSING -> "The auction is being uncrossed; cancels still work";
+            case IMMEDIATE_ORDER_IN_AUCTION -> "IOC and FOK orders are not accepted in an auction";
             case INVALID_PRICE -> "Price(44) is missing, out of range or not in whole ticks";
             case INVALID_QUANTITY -> "OrderQty(38) is missing, out of range or not in whole lots";
             case UNSUPPORTED_SIDE -> "Side(54) must be 1 or 2";

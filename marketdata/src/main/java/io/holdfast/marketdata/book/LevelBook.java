@@ -10,6 +10,8 @@ public final class LevelBook {
     private final BookSide bids = new BookSide(/* isBuy= */ true);
     private final BookSide offers = new BookSide(/* isBuy= */ false);
     private TradingPhase phase = TradingPhase.CLOSED;
+    private long indicativePrice;
+    private long indicativeVolume;
 
     LevelBook(int instrumentId, String symbol) {
         this.instrumentId = instrumentId;
@@ -34,5 +36,19 @@ public final class LevelBook {
 
     void setPhase(TradingPhase newPhase) {
         phase = newPhase;
+    }
+
+    /** Returns the price at which the auction would end now, or 0. */
+    public long getIndicativePrice() {
+        return indicativePrice;
+    }
+
+    public long getIndicativeVolume() {
+        return indicativeVolume;
+    }
+
+    void setIndication(long price, long volume) {
+        indicativePrice = price;
+        indicativeVolume = volume;
     }
 }

@@ -1,5 +1,7 @@
 package io.holdfast.marketdata.book;
 
+import io.holdfast.marketdata.sbe.AuctionIndicatedDecoder;
+import io.holdfast.marketdata.sbe.HiddenTradeExecutedDecoder;
 import io.holdfast.marketdata.sbe.InstrumentDefinedDecoder;
 import io.holdfast.marketdata.sbe.MessageHeaderDecoder;
 import io.holdfast.marketdata.sbe.OrderAddedDecoder;
@@ -9,6 +11,7 @@ import io.holdfast.marketdata.sbe.OrderRemovedDecoder;
 import io.holdfast.marketdata.sbe.PhaseChangedDecoder;
 import io.holdfast.marketdata.sbe.Side;
 import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
+import io.holdfast.marketdata.sbe.TradingPhase;
 import io.holdfast.marketdata.wire.FeedMessages;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,7 +30,9 @@ public final class LevelBooks {
 
         default void onTradeCancelled(LevelBook book, long tradeId, long price, long quantity, long timestampNs) {}
 
-        default void onPhaseChanged(LevelBook book) {}
+        default void onIndicationChanged(LevelBook book, long previousPrice) {}
+
+        default void onPhaseChanged(LevelBook book, TradingPhase previousPhase) {}
     }
 
     private final Listener listener;
@@ -85,6 +90,21 @@ public final class LevelBooks {
                         trade.quantity(),
                         trade.timestampNs());
             }
+            case HiddenTradeExecutedDecoder.TEMPLATE_ID -> {
+                HiddenTradeExecutedDecoder trade =
+                        new HiddenTradeExecutedDecoder().wrapAndApplyHeader(buffer, offset, header);
+                listener.onTrade(
+                        getBook(trade.instrumentId()),
+                        trade.tradeId(),
+                        trade.tradePrice(),
+                        trade.quantity(),
+                        trade.timestampNs());
+            }
+            case AuctionIndicatedDecoder.TEMPLATE_ID -> {
+                AuctionIndicatedDecoder indication =
+                        new AuctionIndicatedDecoder().wrapAndApplyHeader(buffer, offset, header);
+                setIndication(getBook(indication.instrumentId()), indication.price(), indication.volume());
+            }
             case InstrumentDefinedDecoder.TEMPLATE_ID ->
                 defineInstrument(new InstrumentDefinedDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PhaseChangedDecoder.TEMPLATE_ID ->
@@ -110,9 +130,19 @@ public final class LevelBooks {
 
     private void changePhase(PhaseChangedDecoder change) {
         LevelBook book = getBook(change.instrumentId());
-        if (book.getPhase() != change.phase()) {
+        TradingPhase previousPhase = book.getPhase();
+        if (previousPhase != change.phase()) {
+            setIndication(book, 0, 0);
             book.setPhase(change.phase());
-            listener.onPhaseChanged(book);
+            listener.onPhaseChanged(book, previousPhase);
+        }
+    }
+
+    private void setIndication(LevelBook book, long price, long volume) {
+        long previousPrice = book.getIndicativePrice();
+        if (price != previousPrice || volume != book.getIndicativeVolume()) {
+            book.setIndication(price, volume);
+            listener.onIndicationChanged(book, previousPrice);
         }
     }
 

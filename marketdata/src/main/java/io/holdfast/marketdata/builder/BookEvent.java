@@ -23,6 +23,9 @@ final class BookEvent {
     static final byte DAY_CLOSED = 13;
     static final byte BATCH_ENDED = 14;
 
+    static final byte HIDDEN_TRADE = 30;
+    static final byte AUCTION_INDICATED = 31;
+
     /** No call of the listener, and not the same on every replica. */
     static final byte CURRENT_AS_OF = 15;
 
@@ -48,7 +51,7 @@ final class BookEvent {
     /** A price or a tick size. */
     long price;
 
-    /** The type's remaining argument: a trade ID, lot size, market status, day, time or message count. */
+    /** The type's remaining argument: a trade ID, volume, lot size, market status, day, time or message count. */
     long value;
 
     int instrumentId;

@@ -106,6 +106,23 @@ public final class BookEventWriter implements BookListener {
     }
 
     @Override
+    public void onHiddenTrade(int instrumentId, long tradeId, long price, int quantity) {
+        event.instrumentId = instrumentId;
+        event.value = tradeId;
+        event.price = price;
+        event.quantity = quantity;
+        writeEvent(BookEvent.HIDDEN_TRADE);
+    }
+
+    @Override
+    public void onAuctionIndicated(int instrumentId, long price, long volume) {
+        event.instrumentId = instrumentId;
+        event.price = price;
+        event.value = volume;
+        writeEvent(BookEvent.AUCTION_INDICATED);
+    }
+
+    @Override
     public void onOrderRemoved(long orderId) {
         event.id = orderId;
         writeEvent(BookEvent.ORDER_REMOVED);

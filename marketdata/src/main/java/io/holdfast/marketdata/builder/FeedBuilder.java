@@ -108,6 +108,9 @@ public final class FeedBuilder {
             case BookEvent.ORDER_EXECUTED -> executeOrder();
             case BookEvent.TRADE_CANCELLED ->
                 encoder.encodeTradeCancelled(event.instrumentId, event.value, event.price, event.quantity);
+            case BookEvent.HIDDEN_TRADE ->
+                encoder.encodeHiddenTrade(event.instrumentId, event.value, event.price, event.quantity);
+            case BookEvent.AUCTION_INDICATED -> encoder.encodeIndication(event.instrumentId, event.price, event.value);
             case BookEvent.ORDER_REMOVED -> removeOrder(event.id);
             case BookEvent.ORDERS_CANCELLED ->
                 orders.collectSessionOrders(
@@ -189,6 +192,7 @@ public final class FeedBuilder {
         TradingPhase phase = switch ((byte) event.value) {
             case MarketStatus.OPEN -> TradingPhase.CONTINUOUS;
             case MarketStatus.HALTED -> TradingPhase.HALTED;
+            case MarketStatus.AUCTION -> TradingPhase.AUCTION;
             case MarketStatus.CLOSED -> TradingPhase.CLOSED;
             default -> throw new IllegalStateException("unknown market status " + event.value);
         };

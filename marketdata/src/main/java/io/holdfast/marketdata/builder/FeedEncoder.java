@@ -5,8 +5,10 @@ import static io.holdfast.marketdata.builder.OrderRecords.PRICE;
 import static io.holdfast.marketdata.builder.OrderRecords.QUANTITY;
 import static io.holdfast.marketdata.builder.OrderRecords.SCOPE;
 
+import io.holdfast.marketdata.sbe.AuctionIndicatedEncoder;
 import io.holdfast.marketdata.sbe.DayEndedEncoder;
 import io.holdfast.marketdata.sbe.DayStartedEncoder;
+import io.holdfast.marketdata.sbe.HiddenTradeExecutedEncoder;
 import io.holdfast.marketdata.sbe.InstrumentDefinedEncoder;
 import io.holdfast.marketdata.sbe.MessageHeaderEncoder;
 import io.holdfast.marketdata.sbe.OrderAddedEncoder;
@@ -133,6 +135,25 @@ final class FeedEncoder {
                 .tradeId(tradeId)
                 .tradePrice(tradePrice)
                 .quantity(quantity)
+                .limit();
+    }
+
+    void encodeHiddenTrade(int instrumentId, long tradeId, long tradePrice, int quantity) {
+        heldLength = new HiddenTradeExecutedEncoder()
+                .wrapAndApplyHeader(claimBuffer(), 0, header)
+                .instrumentId(instrumentId)
+                .tradeId(tradeId)
+                .tradePrice(tradePrice)
+                .quantity(quantity)
+                .limit();
+    }
+
+    void encodeIndication(int instrumentId, long price, long volume) {
+        heldLength = new AuctionIndicatedEncoder()
+                .wrapAndApplyHeader(claimBuffer(), 0, header)
+                .instrumentId(instrumentId)
+                .price(price)
+                .volume(volume)
                 .limit();
     }
 

@@ -6,8 +6,10 @@ import io.holdfast.marketdata.sbe.OrderAddedDecoder;
 import io.holdfast.marketdata.sbe.OrderExecutedDecoder;
 import io.holdfast.marketdata.sbe.OrderReducedDecoder;
 import io.holdfast.marketdata.sbe.OrderRemovedDecoder;
+import io.holdfast.marketdata.sbe.PhaseChangedDecoder;
 import io.holdfast.marketdata.sbe.Side;
 import io.holdfast.marketdata.sbe.SnapshotStartedDecoder;
+import io.holdfast.marketdata.sbe.TradingPhase;
 import io.holdfast.marketdata.wire.FeedMessages;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class FeedVerifier {
     private final Consumer<String> problemHandler;
     private final Int2ObjectHashMap<Book> booksById = new Int2ObjectHashMap<>();
+
+    /** The instruments in an auction or a halt, which may suspend one. */
+    private final IntHashSet crossableIds = new IntHashSet();
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final OrderAddedDecoder added = new OrderAddedDecoder();
     private final OrderReducedDecoder reduced = new OrderReducedDecoder();
@@ -74,6 +81,8 @@ public final class FeedVerifier {
                         definition.instrumentId(),
                         _ -> new Book(definition.symbol(), new TreeMap<>(Comparator.reverseOrder()), new TreeMap<>()));
             }
+            case PhaseChangedDecoder.TEMPLATE_ID ->
+                changePhase(new PhaseChangedDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OrderAddedDecoder.TEMPLATE_ID -> {
                 added.wrapAndApplyHeader(buffer, offset, header);
                 reportProblem(addOrder(), added);
@@ -135,7 +144,26 @@ public final class FeedVerifier {
                 != null) {
             return "the order is already in the book";
         }
-        return !book.bids.isEmpty() && !book.offers.isEmpty() && book.bids.firstKey() >= book.offers.firstKey()
+        return findCrossing(added.instrumentId());
+    }
+
+    private void changePhase(PhaseChangedDecoder change) {
+        if (change.phase() == TradingPhase.AUCTION || change.phase() == TradingPhase.HALTED) {
+            crossableIds.add(change.instrumentId());
+        } else {
+            crossableIds.remove(change.instrumentId());
+        }
+        reportProblem(findCrossing(change.instrumentId()), change);
+    }
+
+    /** Returns the problem, or null. */
+    private @Nullable String findCrossing(int instrumentId) {
+        Book book = booksById.get(instrumentId);
+        return book != null
+                        && !book.bids.isEmpty()
+                        && !book.offers.isEmpty()
+                        && book.bids.firstKey() >= book.offers.firstKey()
+                        && !crossableIds.contains(instrumentId)
                 ? "the book is crossed"
                 : null;
     }

@@ -2,6 +2,7 @@ package io.holdfast.marketdata.fix;
 
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.marketdata.book.LevelBook;
 import io.holdfast.marketdata.sbe.Side;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -17,6 +18,9 @@ final class EntryBuffer {
     static final char BID = '0';
     static final char OFFER = '1';
     static final char TRADE = '2';
+
+    /** The opening price. FIX 4.4 has no type for an auction's. */
+    static final char INDICATION = '4';
 
     private static final int MAX_RETAINED_CAPACITY = 128 * 1024;
 
@@ -66,6 +70,17 @@ final class EntryBuffer {
         writer.putText(Tags.SYMBOL, symbol);
         putPriceAndSize(price, quantity);
         writer.putDateAndTime(Tags.MD_ENTRY_DATE, Tags.MD_ENTRY_TIME, timestampNs);
+        finishEntry();
+    }
+
+    void addIndication(LevelBook book, long previousPrice) {
+        boolean hasPrice = book.getIndicativePrice() != 0;
+        char action = previousPrice == 0 ? NEW : CHANGE;
+        writer.beginFields();
+        writer.putChar(Tags.MD_UPDATE_ACTION, hasPrice ? action : DELETE);
+        writer.putChar(Tags.MD_ENTRY_TYPE, INDICATION);
+        writer.putText(Tags.SYMBOL, book.getSymbol());
+        putPriceAndSize(hasPrice ? book.getIndicativePrice() : previousPrice, book.getIndicativeVolume());
         finishEntry();
     }
 

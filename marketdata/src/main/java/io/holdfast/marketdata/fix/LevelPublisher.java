@@ -38,6 +38,10 @@ final class LevelPublisher {
     private final List<InstrumentChannel> changedChannels = new ArrayList<>();
     private final List<Subscription> changedSubscriptions = new ArrayList<>();
     private final EntryBuffer entries;
+
+    /** The instruments whose auction has ended in this batch. Their phase follows the refresh that uncrosses their levels. */
+    private final List<InstrumentChannel> uncrossedChannels = new ArrayList<>();
+
     private boolean isBetweenBatches;
     private long nextRefreshNs = Long.MIN_VALUE;
 
@@ -67,11 +71,17 @@ final class LevelPublisher {
     void applyMessage(DirectBuffer buffer, int offset) {
         books.applyMessage(buffer, offset);
         isBetweenBatches = FeedMessages.isEndOfBatch(buffer, offset);
+        if (isBetweenBatches && !uncrossedChannels.isEmpty()) {
+            sendRefreshes();
+            uncrossedChannels.forEach(LevelPublisher::sendPhase);
+            uncrossedChannels.clear();
+        }
     }
 
     /** Every subscription must have been removed. */
     void discardBooks() {
         books.clearBooks();
+        uncrossedChannels.clear();
         changedChannels.clear();
         isBetweenBatches = false;
     }
@@ -112,6 +122,9 @@ final class LevelPublisher {
         entries.clearEntries();
         if (book.getPhase() != TradingPhase.CONTINUOUS) {
             subscription.output.sendPhase(book);
+        }
+        if (book.getIndicativePrice() != 0) {
+            sendIndication(subscription, book, 0);
         }
         if (request.isSubscription()) {
             DepthView view = channelsByInstrumentId
@@ -174,6 +187,21 @@ final class LevelPublisher {
         }
     }
 
+    private static void sendPhase(InstrumentChannel channel) {
+        streamSubscriptions(channel)
+                .map(subscription -> subscription.output)
+                .distinct()
+                .forEach(output -> output.sendPhase(channel.book));
+    }
+
+    private void sendIndication(Subscription subscription, LevelBook book, long previousPrice) {
+        if (subscription.request.hasIndications()) {
+            entries.addIndication(book, previousPrice);
+            subscription.output.sendRefresh(subscription.request.id(), entries);
+            entries.clearEntries();
+        }
+    }
+
     private static Stream<Subscription> streamSubscriptions(InstrumentChannel channel) {
         return channel.views.stream().flatMap(view -> view.subscriptions.stream());
     }
@@ -210,19 +238,29 @@ final class LevelPublisher {
             }
         }
 
-        /** A phase is sent at once, and behind the trades of the previous one. */
+        /** A phase is sent behind the trades of the previous one, and at once unless it ends an auction. */
         @Override
-        public void onPhaseChanged(LevelBook book) {
+        public void onPhaseChanged(LevelBook book, TradingPhase previousPhase) {
             if (isBetweenBatches && hasChanges()) {
                 sendRefreshes();
             }
             InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
-            if (channel != null) {
+            if (channel == null) {
+                return;
+            }
+            if (previousPhase == TradingPhase.AUCTION && book.getPhase() != TradingPhase.HALTED) {
+                uncrossedChannels.add(channel);
+            } else {
                 sendTrades(channel);
-                streamSubscriptions(channel)
-                        .map(subscription -> subscription.output)
-                        .distinct()
-                        .forEach(output -> output.sendPhase(book));
+                sendPhase(channel);
+            }
+        }
+
+        @Override
+        public void onIndicationChanged(LevelBook book, long previousPrice) {
+            InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
+            if (channel != null) {
+                streamSubscriptions(channel).forEach(subscription -> sendIndication(subscription, book, previousPrice));
             }
         }
 

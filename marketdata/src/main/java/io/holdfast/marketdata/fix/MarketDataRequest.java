@@ -18,6 +18,7 @@ record MarketDataRequest(
         boolean hasBids,
         boolean hasOffers,
         boolean hasTrades,
+        boolean hasIndications,
         List<String> symbols) {
     static final int ALL_LEVELS = Integer.MAX_VALUE;
     static final int MAX_ID_LENGTH = 64;
@@ -27,6 +28,7 @@ record MarketDataRequest(
     private static final String BID = String.valueOf(EntryBuffer.BID);
     private static final String OFFER = String.valueOf(EntryBuffer.OFFER);
     private static final String TRADE = String.valueOf(EntryBuffer.TRADE);
+    private static final String INDICATION = String.valueOf(EntryBuffer.INDICATION);
 
     static @Nullable RequestReject findReject(FixMessage message) {
         char requestType = message.getChar(Tags.SUBSCRIPTION_REQUEST_TYPE);
@@ -47,8 +49,8 @@ record MarketDataRequest(
         if (message.hasField(Tags.AGGREGATED_BOOK) && !message.getFlag(Tags.AGGREGATED_BOOK)) {
             return new RequestReject(RequestReject.UNSUPPORTED_AGGREGATION, "AggregatedBook(266) must be Y");
         }
-        if (entryTypes.isEmpty() || !List.of(BID, OFFER, TRADE).containsAll(entryTypes)) {
-            return new RequestReject(RequestReject.UNSUPPORTED_ENTRY_TYPE, "MDEntryType(269) must be 0, 1 or 2");
+        if (entryTypes.isEmpty() || !List.of(BID, OFFER, TRADE, INDICATION).containsAll(entryTypes)) {
+            return new RequestReject(RequestReject.UNSUPPORTED_ENTRY_TYPE, "MDEntryType(269) must be 0, 1, 2 or 4");
         }
         if (entryTypes.size() != message.getLong(Tags.NO_MD_ENTRY_TYPES)) {
             return new RequestReject(
@@ -72,6 +74,7 @@ record MarketDataRequest(
                 entryTypes.contains(BID),
                 entryTypes.contains(OFFER),
                 entryTypes.contains(TRADE),
+                entryTypes.contains(INDICATION),
                 listValues(message, Tags.SYMBOL).stream().distinct().toList());
     }
 

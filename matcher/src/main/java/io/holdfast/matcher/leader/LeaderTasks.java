@@ -31,6 +31,7 @@ public final class LeaderTasks {
             Proposer proposer,
             GatewayLiveness liveness,
             BooleanSupplier mayCauseReports,
+            BooleanSupplier admitsOrders,
             IntSupplier commonVersion,
             LongSupplier agreedTimeNs) {
         this.engine = engine;
@@ -53,6 +54,8 @@ public final class LeaderTasks {
         reportingTasks.add(new BackgroundTicker(environment, engine, proposer));
         reportingTasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         reportingTasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
+        reportingTasks.add(new UncrossProposer(environment, agreedTimeNs, admitsOrders, engine, proposer));
+        reportingTasks.add(new IndicationProposer(engine, proposer));
         if (tradingDay != null) {
             reportingTasks.add(new DayCloseScheduler(tradingDay, agreedTimeNs, engine, proposer));
         }

@@ -43,6 +43,7 @@ import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
+import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
 import io.holdfast.protocol.sbe.TakeSnapshotDecoder;
@@ -315,6 +316,7 @@ public final class OperatorService implements LinkHandler {
             case CloseDayDecoder.TEMPLATE_ID,
                     CancelFirmOrdersDecoder.TEMPLATE_ID,
                     CancelOrdersDecoder.TEMPLATE_ID,
+                    SetInstrumentPhaseDecoder.TEMPLATE_ID,
                     PurgeFirmReportsDecoder.TEMPLATE_ID,
                     ResumeTradingDecoder.TEMPLATE_ID -> true;
             default -> false;

@@ -28,6 +28,7 @@ public final class GatewayLossGate {
     private long entryNs;
     private long outageEndNs;
     private int maxWindowBytes;
+    private long admittedTerm = -1;
 
     public GatewayLossGate(Duration timeout, Engine engine, Replica replica, GatewayLiveness liveness, Clock clock) {
         long nowNs = clock.getNanoTime();
@@ -43,6 +44,11 @@ public final class GatewayLossGate {
 
     public int getMaxWindowBytes() {
         return maxWindowBytes;
+    }
+
+    /** Tells whether this leader has found, in its present term, that no cancel is overdue. */
+    public boolean admitsOrders() {
+        return admittedTerm == replica.getTerm();
     }
 
     public void onGatewayProgress(int clientId) {
@@ -79,6 +85,7 @@ public final class GatewayLossGate {
             overdueCancels.startWaiting(newEntryIndex, nowNs);
         }
         boolean awaitsCancels = overdueCancels.pollOverdueCancels(hasLeader, isCommittingCopies, nowNs);
+        admittedTerm = !isClosed && !awaitsCancels && replica.isServing() ? replica.getTerm() : -1;
         if (isClosed) {
             maxWindowBytes = 0;
         } else if (awaitsCancels && canLimitToRecords()) {

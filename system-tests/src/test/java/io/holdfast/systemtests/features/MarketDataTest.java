@@ -20,14 +20,19 @@ import io.holdfast.marketdata.wire.FeedMessages;
 import io.holdfast.node.local.Launcher;
 import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.clients.QuickFixJavaEngine;
+import io.holdfast.systemtests.clients.StockEngine;
 import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.Orders;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
@@ -90,6 +95,51 @@ class MarketDataTest {
             assertThat(FeedMessages.getTemplateId(messages.getLast(), 0)).isEqualTo(OrderRemovedDecoder.TEMPLATE_ID);
             assertThat(levels.listTradeIds()).isEqualTo(tradeIds);
             assertThat(levels.getLogonCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void auctionSurvivesLeaderKillAndTheFeedShowsEachTradeOnce() throws Exception {
+        String symbol = cluster.allocateSymbol();
+        TestSession session = cluster.addSession();
+        try (StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "");
+                QuickFixFeedReader levels = new QuickFixFeedReader(feeds.getFirst(), session, symbol)) {
+            broker.waitUntilLoggedOn(1);
+            levels.waitForMessage("|35=W|");
+            runCommand(cluster, "instruments", "phase", "auction", symbol).assertExitCode(0);
+            broker.expectResponse("35=e|324=S|263=0|55=" + symbol, "326=5");
+            broker.expectResponse(Orders.formatOrder("MB", symbol, "54=1|38=100|40=1"), "150=0");
+            broker.expectResponse(Orders.formatOrder("MS", symbol, "54=2|38=50|40=1"), "150=0");
+            broker.expectResponse(formatBuy("B", symbol, 200, "10.1"), "150=0");
+            broker.expectResponse(formatSell("S1", symbol, 200, "10"), "150=0");
+            broker.expectResponse(formatSell("S2", symbol, 300, "10.1"), "150=0");
+            broker.expectResponse(formatBuy("I", symbol, 1, "11") + "|59=3", "150=8|103=11");
+            levels.waitForMessage("|269=4|55=" + symbol + "|270=10.1|271=300|");
+            assertThat(runCommand(cluster, "book", symbol, "--json").assertExitCode(0))
+                    .contains("\"market_buy_quantity\":100");
+
+            runCommand(cluster, "snapshot").assertExitCode(0);
+            cluster.getNodes().wipeNode(NodeId.ofLearner(1));
+            cluster.startAllNodes();
+            cluster.getNodes().killNode(cluster.findLeader());
+            runCommand(cluster, "instruments", "phase", "continuous", symbol).assertExitCode(0);
+            broker.sendMessage(formatBuy("C", symbol, 1, "10.1"));
+            Set<Long> tradeIds = new LinkedHashSet<>();
+            for (String fill : List.of(
+                    "MB|32=50", "MS|32=50", "MB|32=50", "S1|32=50", "B|32=150", "S1|32=150", "B|32=50", "S2|32=50")) {
+                tradeIds.add(Long.parseLong(
+                        broker.expectMessage("150=F|31=10.1|11=" + fill).getValue(527)));
+            }
+            broker.expectMessage("150=0|11=C");
+            tradeIds.add(Long.parseLong(broker.expectMessage("150=F|11=C").getValue(527)));
+
+            levels.waitForMessage("|269=1|55=" + symbol + "|270=10.1|271=249|");
+            assertThat(levels.listTradeIds()).containsExactlyElementsOf(tradeIds);
+            assertThat(String.join("", levels.listMessages()))
+                    .containsSubsequence("|326=5|", "|279=2|269=0|", "|326=17|");
+            assertThat(runCommand(cluster, "watch", "--once", symbol).assertExitCode(0))
+                    .contains(symbol + " is continuous");
+            broker.assertNeverLoggedOut();
         }
     }
 

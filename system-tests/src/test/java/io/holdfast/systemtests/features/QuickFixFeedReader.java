@@ -83,6 +83,10 @@ final class QuickFixFeedReader extends ApplicationAdapter implements AutoCloseab
                 .toList();
     }
 
+    List<String> listMessages() {
+        return List.copyOf(messages);
+    }
+
     int getLogonCount() {
         return logonCount.get();
     }
@@ -93,7 +97,8 @@ final class QuickFixFeedReader extends ApplicationAdapter implements AutoCloseab
         MarketDataRequest request =
                 new MarketDataRequest(new MDReqID("book"), new SubscriptionRequestType('1'), new MarketDepth(0));
         request.set(new MDUpdateType(MDUpdateType.INCREMENTAL_REFRESH));
-        for (char entryType : List.of(MDEntryType.BID, MDEntryType.OFFER, MDEntryType.TRADE)) {
+        for (char entryType :
+                List.of(MDEntryType.BID, MDEntryType.OFFER, MDEntryType.TRADE, MDEntryType.OPENING_PRICE)) {
             MarketDataRequest.NoMDEntryTypes entry = new MarketDataRequest.NoMDEntryTypes();
             entry.set(new MDEntryType(entryType));
             request.addGroup(entry);

@@ -104,6 +104,15 @@ public final class DepthIndex {
         depths = NO_DEPTHS;
     }
 
+    public void dropDepths(int instrumentIndex) {
+        for (boolean isBuy : new boolean[] {true, false}) {
+            BookDepth depth = findDepth(instrumentIndex, isBuy);
+            if (depth != null) {
+                dropDepth(depth);
+            }
+        }
+    }
+
     public void dropDepthsWithOtherTickSize() {
         for (BookDepth depth : depths) {
             if (depth != null

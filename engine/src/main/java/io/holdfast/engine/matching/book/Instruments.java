@@ -11,6 +11,7 @@ import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -37,6 +38,7 @@ public final class Instruments {
     private final TextPool texts;
     private final PriceLevels levels;
     private final PriceBands bands;
+    private final AuctionTable auctions;
     private final ActiveVersion version;
     private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
@@ -44,7 +46,13 @@ public final class Instruments {
     private final IdentifierIndex identifierIndex;
 
     public Instruments(
-            StateMemory memory, TextPool texts, PriceLevels levels, PriceBands bands, Consumer<Instrument> listener) {
+            StateMemory memory,
+            TextPool texts,
+            PriceLevels levels,
+            PriceBands bands,
+            AuctionTable auctions,
+            Consumer<Instrument> listener) {
+        this.auctions = auctions;
         this.bands = bands;
         this.version = new ActiveVersion(memory);
         this.listener = listener;
@@ -144,10 +152,12 @@ public final class Instruments {
         return CommandOutcome.OK;
     }
 
-    /** Like any change by an operator, it keeps the fingerprint of the file's row. */
-    public void setHalted(int index, boolean isHalted) {
+    /** Follows a change of the {@link AuctionTable} too. Like any change by an operator, it keeps the fingerprint of the file's row. */
+    public Instrument updatePhase(int index, boolean isHalted) {
         records.putInt(index, HALTED, isHalted ? 1 : 0);
-        loadInstrument(index);
+        Instrument instrument = getInstrument(index).withPhase(isHalted, auctions.getKind(index) != AuctionKind.NONE);
+        symbols.replaceInstrument(instrument);
+        return instrument;
     }
 
     public void closeDay() {
@@ -175,6 +185,8 @@ public final class Instruments {
                 .resetsReferencePrice(Flag.FALSE)
                 .activeReferencePrice(bands.getReferencePrice(index))
                 .isReferencePriceCarriedOver(Messages.toFlag(bands.isCarriedOver(index)))
+                .auctionKind(auctions.getKind(index))
+                .auctionEndTimeNs(auctions.getEndTimeNs(index))
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
     }
 
@@ -262,6 +274,7 @@ public final class Instruments {
                 records.getLong(index, MAX_PRICE),
                 records.getLong(index, MAX_QUANTITY),
                 records.getInt(index, HALTED) != 0,
+                auctions.getKind(index) != AuctionKind.NONE,
                 bands.getBasisPoints(index),
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK),

@@ -55,7 +55,7 @@ public final class OrderBooks {
     public boolean addOrder(int sessionId, int order) {
         Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
         boolean isBuy = orders.isBuy(order);
-        long key = instrument.toLevelKey(isBuy, orders.getPrice(order));
+        long key = instrument.toRestingKey(isBuy, orders.getPrice(order));
         int level = levels.findOrCreateLevel(instrument.getBook(isBuy), key);
         long orderId = orders.getOrderId(order);
         int run = runs.getLastRun(level);
@@ -155,7 +155,7 @@ public final class OrderBooks {
 
     public long getLevelKey(int order) {
         Instrument instrument = instruments.getInstrument(orders.getInstrumentIndex(order));
-        return instrument.toLevelKey(orders.isBuy(order), orders.getPrice(order));
+        return instrument.toRestingKey(orders.isBuy(order), orders.getPrice(order));
     }
 
     /** Returns the order that follows {@code order} in priority among the levels up to {@code maxKey}, or 0. */

@@ -57,7 +57,8 @@ public final class PriceBands {
         records.putInt(instrumentIndex, IS_CARRIED_OVER, 0);
     }
 
-    long getReferencePrice(int instrumentIndex) {
+    /** Returns 0 if there is none. */
+    public long getReferencePrice(int instrumentIndex) {
         return records.getLong(instrumentIndex, REFERENCE_PRICE);
     }
 

@@ -14,7 +14,7 @@ final class SymbolTable {
 
     /** The length is a power of two. Index 0 holds a placeholder, so that {@code RequestGroup.readInstruments} needs no test. */
     private Instrument[] instruments = {
-        new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, 0, 0, 0, InstrumentIdentifiers.NONE)
+        new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, false, 0, 0, 0, InstrumentIdentifiers.NONE)
     };
 
     /** The indexes of the instruments whose symbol a later one has too. See {@link SymbolLoss}. */
@@ -58,6 +58,11 @@ final class SymbolTable {
     Instrument findInstrument(Text symbol) {
         int index = indexes.getId(indexes.findSlot(symbol));
         return index == 0 ? null : instruments[index];
+    }
+
+    /** Replaces an instrument by one in another phase. The decode stage need not learn of that, so it is not counted. */
+    void replaceInstrument(Instrument instrument) {
+        instruments[instrument.index()] = instrument;
     }
 
     /** Replaces the instrument with the same index and symbol, or adds one with the next index. */

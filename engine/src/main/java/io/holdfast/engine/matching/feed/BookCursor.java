@@ -7,27 +7,27 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
-/** Visits each instrument, and then its orders that are not cancelled, in priority. The books must not change meanwhile. */
+/** Visits each instrument, and then its orders that the feed shows, in priority. The books must not change meanwhile. */
 final class BookCursor {
     private final Instruments instruments;
     private final OrderBooks books;
-    private final IntPredicate isCancelled;
+    private final IntPredicate isInvisible;
     private int instrumentIndex;
     private boolean isBuy;
     private int book;
     private int order;
 
-    BookCursor(Instruments instruments, OrderBooks books, IntPredicate isCancelled) {
+    BookCursor(Instruments instruments, OrderBooks books, IntPredicate isInvisible) {
         this.instruments = instruments;
         this.books = books;
-        this.isCancelled = isCancelled;
+        this.isInvisible = isInvisible;
     }
 
     /** Returns true at the end. */
     boolean visitBooks(long maxStepCount, Consumer<Instrument> instrumentVisitor, IntConsumer orderVisitor) {
         for (long stepCount = 0; stepCount < maxStepCount; stepCount++) {
             if (order != 0) {
-                if (!isCancelled.test(order)) {
+                if (!isInvisible.test(order)) {
                     orderVisitor.accept(order);
                 }
                 order = books.getNextOrder(book, Long.MAX_VALUE, order);

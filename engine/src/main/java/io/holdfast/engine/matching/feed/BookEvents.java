@@ -7,7 +7,6 @@ import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.BookListener;
-import io.holdfast.protocol.MarketStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,7 @@ public final class BookEvents {
         hasSession = getSessionId() != 0;
     }
 
+    /** The order must be {@link #isVisible}. */
     public void onOrderAdded(int sessionId, int order) {
         countMessages(MESSAGES_PER_ORDER);
         publishOrder(sessionId, order);
@@ -69,6 +69,38 @@ public final class BookEvents {
         if (listener != null) {
             listener.onTradeCancelled(instrumentIndex, tradeId, price, quantity);
         }
+    }
+
+    /** Precedes the fills of two resting orders. The feed shows the trade once, so it only reduces or removes the second. */
+    public void onAuctionTrade(int buyOrder, int sellOrder, long tradeId, long price, int quantity) {
+        if (!isVisible(buyOrder) && !isVisible(sellOrder)) {
+            countMessages(1);
+            if (listener != null) {
+                listener.onHiddenTrade(orders.getInstrumentIndex(buyOrder), tradeId, price, quantity);
+            }
+            return;
+        }
+        onOrderExecuted(isVisible(sellOrder) ? sellOrder : buyOrder, tradeId, price, quantity);
+        if (isVisible(sellOrder) && isVisible(buyOrder) && quantity < orders.getLeavesQuantity(buyOrder)) {
+            onOrderReduced(buyOrder, orders.getLeavesQuantity(buyOrder) - quantity);
+        }
+    }
+
+    /** Only a replica with a listener needs the values. */
+    public void onAuctionIndicated(int instrumentIndex, long price, long volume) {
+        countMessages(1);
+        if (listener != null) {
+            listener.onAuctionIndicated(instrumentIndex, price, volume);
+        }
+    }
+
+    public boolean hasListener() {
+        return listener != null;
+    }
+
+    /** Tells whether the feed shows an order of a book. It omits market orders. */
+    public boolean isVisible(int order) {
+        return orders.getPrice(order) != 0;
     }
 
     /** The order need not be in a book. */
@@ -109,7 +141,7 @@ public final class BookEvents {
             countMessages(1);
             publishDefinition(current);
         }
-        if (previous == null || previous.halted() != current.halted()) {
+        if (previous == null || previous.getMarketStatus(isVenueOpen) != current.getMarketStatus(isVenueOpen)) {
             countMessages(1);
             publishPhase(current);
         }
@@ -122,7 +154,7 @@ public final class BookEvents {
         isVenueOpen = isOpen;
         for (int index = 1; index <= instruments.getCount(); index++) {
             Instrument instrument = instruments.getInstrument(index);
-            if (!instrument.halted() && !instruments.isSuperseded(index)) {
+            if (!instrument.halted() && !instrument.isInAuction() && !instruments.isSuperseded(index)) {
                 countMessages(1);
                 publishPhase(instrument);
             }
@@ -187,8 +219,7 @@ public final class BookEvents {
 
     void publishPhase(Instrument instrument) {
         if (listener != null) {
-            byte venueStatus = isVenueOpen ? MarketStatus.OPEN : MarketStatus.CLOSED;
-            listener.onPhaseChanged(instrument.index(), instrument.halted() ? MarketStatus.HALTED : venueStatus);
+            listener.onPhaseChanged(instrument.index(), instrument.getMarketStatus(isVenueOpen));
         }
     }
 }

@@ -23,7 +23,7 @@ public final class FeedSessions {
     private final Counters counters;
     private final Orders orders;
     private final Supplier<BookCursor> cursorFactory;
-    private final BooleanSupplier hasPendingSweeps;
+    private final BooleanSupplier mayHaveInvisibleOrders;
     private @Nullable BookListener listener;
     private @Nullable BookCursor listing;
     private boolean isRestoreListed;
@@ -38,13 +38,15 @@ public final class FeedSessions {
             Instruments instruments,
             OrderBooks books,
             Barriers barriers,
-            BooleanSupplier hasPendingSweeps) {
+            BooleanSupplier mayHaveInvisibleOrders) {
         this.events = events;
         this.counters = counters;
         this.orders = orders;
-        this.hasPendingSweeps = hasPendingSweeps;
-        cursorFactory = () ->
-                new BookCursor(instruments, books, order -> barriers.isCancelled(orders.getSessionId(order), order));
+        this.mayHaveInvisibleOrders = mayHaveInvisibleOrders;
+        cursorFactory = () -> new BookCursor(
+                instruments,
+                books,
+                order -> !events.isVisible(order) || barriers.isCancelled(orders.getSessionId(order), order));
     }
 
     public static boolean hasFeed(int clusterVersion) {
@@ -121,7 +123,7 @@ public final class FeedSessions {
     }
 
     private long countVisibleOrders() {
-        if (!hasPendingSweeps.getAsBoolean()) {
+        if (!mayHaveInvisibleOrders.getAsBoolean()) {
             return counters.getRestingOrderCount();
         }
         MutableLong orderCount = new MutableLong();

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching.order;
 
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.MarketStatus;
 
 /** An instrument's definition and its two books in {@code PriceLevels}. Indexes start at 1; 0 stands for none. */
 public record Instrument(
@@ -14,14 +15,46 @@ public record Instrument(
         long maxPrice,
         long maxQuantity,
         boolean halted,
+        boolean isInAuction,
         int bandBasisPoints,
         int bidBook,
         int askBook,
         InstrumentIdentifiers identifiers) {
 
+    public static final long MARKET_ORDER_KEY = 0;
+
     /** Tells whether a SecurityList or the feed's definition would show a difference to {@code other}. */
     public boolean isListedLike(Instrument other) {
         return tickSize == other.tickSize && lotSize == other.lotSize && identifiers.equals(other.identifiers);
+    }
+
+    public Instrument withPhase(boolean isHalted, boolean hasAuction) {
+        return new Instrument(
+                index,
+                symbol,
+                fileFingerprint,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                isHalted,
+                hasAuction,
+                bandBasisPoints,
+                bidBook,
+                askBook,
+                identifiers);
+    }
+
+    /** Returns a state of {@link MarketStatus}. An auction's book may be crossed, so it outlasts the opening hours. */
+    public byte getMarketStatus(boolean isVenueOpen) {
+        if (halted) {
+            return MarketStatus.HALTED;
+        }
+        if (isInAuction) {
+            return MarketStatus.AUCTION;
+        }
+        return isVenueOpen ? MarketStatus.OPEN : MarketStatus.CLOSED;
     }
 
     public boolean hasBand() {
@@ -35,6 +68,11 @@ public record Instrument(
     /** Returns the non-negative key of a price in one side's book. The best price has the lowest key. */
     public long toLevelKey(boolean isBuy, long price) {
         return toKeyOfTicks(isBuy, price / tickSize);
+    }
+
+    /** Like {@link #toLevelKey}, for a resting order. A market order has the price 0, and rests before all levels. */
+    public long toRestingKey(boolean isBuy, long price) {
+        return price == 0 ? MARKET_ORDER_KEY : toLevelKey(isBuy, price);
     }
 
     public static long toKeyOfTicks(boolean isBuy, long ticks) {

@@ -166,7 +166,13 @@ public final class Request {
 
     /** Tells whether this is a new order whose remainder would rest in the book. */
     public boolean isRestingOrder() {
-        return type == RequestType.NEW_ORDER && Orders.canRest(orderType.value(), timeInForce.value());
+        return type == RequestType.NEW_ORDER
+                && (Orders.canRest(orderType.value(), timeInForce.value())
+                        || (instrument != null && instrument.isInAuction() && !isImmediate()));
+    }
+
+    public boolean isImmediate() {
+        return timeInForce == TimeInForce.IMMEDIATE_OR_CANCEL || timeInForce == TimeInForce.FILL_OR_KILL;
     }
 
     public void computeHashes(long hashSeed) {

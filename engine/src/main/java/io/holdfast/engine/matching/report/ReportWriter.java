@@ -140,9 +140,8 @@ public final class ReportWriter {
     }
 
     public void reportSecurityStatus(Request request, Instrument instrument) {
-        byte venueStatus = hours.isOpen() ? MarketStatus.OPEN : MarketStatus.CLOSED;
-        startMarketStatus(request, Reason.NONE, instrument.halted() ? MarketStatus.HALTED : venueStatus);
-        if (instrument.hasBand()) {
+        startMarketStatus(request, Reason.NONE, instrument.getMarketStatus(hours.isOpen()));
+        if (instrument.hasBand() && !instrument.isInAuction()) {
             report.setMarketValues(bands.getLimit(instrument, false), bands.getLimit(instrument, true), 0);
         }
         publishMarketStatus(request, instrument.symbol());

@@ -1,0 +1,230 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.book.AuctionTable;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.protocol.AuctionTimes;
+import io.holdfast.protocol.sbe.AuctionKind;
+import io.holdfast.protocol.sbe.InstrumentPhase;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every change of an instrument's phase, and the commands that uncross and indicate auctions. Neither a timer nor an operator trades:
+ * they only make an auction's end due, and the leader proposes its uncross once no cancel is overdue. See journal/decisions/auctions.md.
+ */
+public final class Auctions {
+    /** An UncrossAuctions starts no further instrument after this many visits, most of which are trades. */
+    private static final int VISITS_PER_COMMAND = 4096;
+
+    private record AuctionEnd(long timeNs, int instrumentIndex) implements Comparable<AuctionEnd> {
+        @Override
+        public int compareTo(AuctionEnd other) {
+            return timeNs != other.timeNs
+                    ? Long.compare(timeNs, other.timeNs)
+                    : Integer.compare(instrumentIndex, other.instrumentIndex);
+        }
+    }
+
+    private final MatchingState state;
+    private final AuctionTable table;
+    private final StatusPublisher statusPublisher;
+    private final ReportWriter reports;
+    private final Uncrosser uncrosser;
+    private final AuctionPricer indicationPricer;
+    private final int maxVisitsPerInstrument;
+
+    /** Of the auctions that are not halted. */
+    private final NavigableSet<AuctionEnd> ends = new TreeSet<>();
+
+    private int auctionCount;
+
+    // Progress in the unfinished command.
+    private int currentIndex;
+    private int commandVisitCount;
+    private int instrumentVisitCount;
+    private int indicatedCount;
+    private boolean isPricingIndication;
+
+    /** An uncross of more than {@code maxVisitsPerInstrument} continues in a later entry, so that other orders get a turn. */
+    Auctions(
+            MatchingState state,
+            OrderCloser closer,
+            OrderMatcher matcher,
+            StatusPublisher statusPublisher,
+            ReportWriter reports,
+            int maxVisitsPerInstrument) {
+        this.state = state;
+        this.table = state.auctionTable;
+        this.statusPublisher = statusPublisher;
+        this.reports = reports;
+        this.maxVisitsPerInstrument = maxVisitsPerInstrument;
+        uncrosser = new Uncrosser(state, closer, matcher);
+        indicationPricer = new AuctionPricer(state);
+        for (int index = 1; index <= state.instruments.getCount(); index++) {
+            trackAuction(state.instruments.getInstrument(index));
+        }
+    }
+
+    /** Includes the halted ones. */
+    public boolean hasAuctions() {
+        return auctionCount != 0;
+    }
+
+    public boolean hasRunningAuctions() {
+        return !ends.isEmpty();
+    }
+
+    /** Returns the log time from which an UncrossAuctions has work. Nothing trades while trading is suspended after a loss of data. */
+    public long getNextEndTimeNs() {
+        return ends.isEmpty() || state.hours.getDataLossTimeNs() != 0
+                ? AuctionTimes.NEVER
+                : ends.first().timeNs();
+    }
+
+    public InstrumentPhase getPhase(int instrumentIndex) {
+        if (state.instruments.getInstrument(instrumentIndex).halted()) {
+            return InstrumentPhase.HALTED;
+        }
+        return switch (table.getKind(instrumentIndex)) {
+            case NONE -> InstrumentPhase.CONTINUOUS;
+            case CLOSING -> InstrumentPhase.CLOSING_AUCTION;
+            default -> InstrumentPhase.AUCTION;
+        };
+    }
+
+    /** Starts an auction, or gives the present one another kind and end. A halt stays. It may be called during a request. */
+    public void startAuction(int instrumentIndex, AuctionKind kind, long endTimeNs) {
+        changePhase(
+                instrumentIndex,
+                state.instruments.getInstrument(instrumentIndex).halted(),
+                kind,
+                endTimeNs);
+    }
+
+    /** Applies an operator's command. {@code endTimeNs} is that of an auction. */
+    public void setPhase(int instrumentIndex, InstrumentPhase phase, long endTimeNs) {
+        AuctionKind kind = table.getKind(instrumentIndex);
+        switch (phase) {
+            case HALTED ->
+                changePhase(instrumentIndex, /* isHalted= */ true, kind, table.getEndTimeNs(instrumentIndex));
+            case AUCTION -> changePhase(instrumentIndex, /* isHalted= */ false, AuctionKind.OPENING, endTimeNs);
+            case CLOSING_AUCTION -> changePhase(instrumentIndex, /* isHalted= */ false, AuctionKind.CLOSING, endTimeNs);
+            default ->
+                changePhase(
+                        instrumentIndex,
+                        /* isHalted= */ false,
+                        kind,
+                        kind == AuctionKind.NONE ? 0 : AuctionTimes.IMMEDIATELY);
+        }
+    }
+
+    /** Runs one step of an UncrossAuctions. Until that returns true, nothing else may change the state, and no snapshot may start. */
+    public boolean runUncrossStep(long timestampNs) {
+        if (currentIndex == 0) {
+            if (commandVisitCount >= VISITS_PER_COMMAND || getNextEndTimeNs() > timestampNs) {
+                return finishCommand();
+            }
+            reports.setTimestamp(timestampNs);
+            currentIndex = ends.first().instrumentIndex();
+            instrumentVisitCount = 0;
+            uncrosser.startUncross(currentIndex);
+        }
+        int visitCount = uncrosser.runStep();
+        commandVisitCount += visitCount;
+        instrumentVisitCount += visitCount;
+        if (uncrosser.isFinished()) {
+            changePhase(currentIndex, /* isHalted= */ false, AuctionKind.NONE, 0);
+            currentIndex = 0;
+        } else if (instrumentVisitCount >= maxVisitsPerInstrument && uncrosser.canPause()) {
+            // The rest is due even if the clock steps back.
+            changePhase(currentIndex, /* isHalted= */ false, table.getKind(currentIndex), AuctionTimes.IMMEDIATELY);
+            return finishCommand();
+        }
+        return false;
+    }
+
+    /** Runs one step of an IndicateAuctions, like {@link #runUncrossStep}. Only a replica that publishes a feed searches the prices. */
+    public boolean runIndicationStep(int firstIndex, int indexCount) {
+        for (;
+                indicatedCount < indexCount
+                        && firstIndex > 0
+                        && indicatedCount <= state.instruments.getCount() - firstIndex;
+                indicatedCount++) {
+            Instrument instrument = state.instruments.getInstrument(firstIndex + indicatedCount);
+            if (!instrument.isInAuction() || instrument.halted() || table.getPrice(instrument.index()) != 0) {
+                continue;
+            }
+            if (state.bookEvents.hasListener() && !tryPriceIndication(instrument)) {
+                return false;
+            }
+            state.bookEvents.onAuctionIndicated(
+                    instrument.index(), indicationPricer.getPrice(), indicationPricer.getVolume());
+        }
+        indicatedCount = 0;
+        return true;
+    }
+
+    /** Follows a definition, which may have halted or resumed the instrument. {@code previous} is null for a new one. */
+    void onInstrumentDefined(@Nullable Instrument previous, Instrument current) {
+        if (previous != null) {
+            untrackAuction(previous);
+        }
+        publishInstrument(previous, current);
+    }
+
+    /** It yields before each search, which bounds a step however small the books are. */
+    private boolean tryPriceIndication(Instrument instrument) {
+        if (!isPricingIndication) {
+            indicationPricer.startSearch(instrument);
+            isPricingIndication = true;
+            return false;
+        }
+        isPricingIndication = !indicationPricer.runStep(Uncrosser.VISITS_PER_STEP);
+        return !isPricingIndication;
+    }
+
+    private boolean finishCommand() {
+        currentIndex = 0;
+        commandVisitCount = 0;
+        return true;
+    }
+
+    private void changePhase(int instrumentIndex, boolean isHalted, AuctionKind kind, long endTimeNs) {
+        Instrument previous = state.instruments.getInstrument(instrumentIndex);
+        untrackAuction(previous);
+        if (previous.isInAuction() || kind != AuctionKind.NONE) {
+            table.setAuction(instrumentIndex, kind, endTimeNs);
+            state.depthIndex.dropDepths(instrumentIndex);
+        }
+        publishInstrument(previous, state.instruments.updatePhase(instrumentIndex, isHalted));
+    }
+
+    private void publishInstrument(@Nullable Instrument previous, Instrument current) {
+        // An uncross that does not continue at once must search its price again.
+        if (table.getPrice(current.index()) != 0
+                && (current.halted() || table.getEndTimeNs(current.index()) != AuctionTimes.IMMEDIATELY)) {
+            table.setPrice(current.index(), 0);
+        }
+        trackAuction(current);
+        statusPublisher.onInstrumentDefined(previous, current);
+        state.bookEvents.onInstrumentDefined(previous, current);
+    }
+
+    private void trackAuction(Instrument instrument) {
+        if (instrument.isInAuction()) {
+            auctionCount++;
+            if (!instrument.halted()) {
+                ends.add(new AuctionEnd(table.getEndTimeNs(instrument.index()), instrument.index()));
+            }
+        }
+    }
+
+    private void untrackAuction(Instrument instrument) {
+        if (instrument.isInAuction()) {
+            auctionCount--;
+            ends.remove(new AuctionEnd(table.getEndTimeNs(instrument.index()), instrument.index()));
+        }
+    }
+}

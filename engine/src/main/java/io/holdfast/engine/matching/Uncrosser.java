@@ -1,0 +1,180 @@
+package io.holdfast.engine.matching;
+
+import io.holdfast.engine.matching.book.OrderBooks;
+import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.engine.matching.order.Orders;
+import io.holdfast.protocol.TradeFields;
+import io.holdfast.protocol.sbe.Reason;
+
+/**
+ * Uncrosses one book in steps. Of its progress, only the price in the {@link AuctionTable} is replicated, so an entry may end only where
+ * {@link #canPause} holds.
+ */
+final class Uncrosser {
+    static final int VISITS_PER_STEP = 64;
+
+    private enum Phase {
+        /** It follows TRADING too: cancels between two entries may have left the book crossed. */
+        PRICING,
+        /** Cancels the orders whose session's notional limit forbids the price, which is then searched again. */
+        LIMITING,
+        TRADING,
+        /** Cancels what is left of the market orders. */
+        CLEARING,
+        FINISHED
+    }
+
+    private final MatchingState state;
+    private final Orders orders;
+    private final OrderBooks books;
+    private final OrderCloser closer;
+    private final OrderMatcher matcher;
+    private final AuctionPricer pricer;
+
+    private Phase phase = Phase.FINISHED;
+    private int instrumentIndex;
+    private long price;
+
+    // The progress of LIMITING.
+    private boolean isLimitingBids;
+    private int nextLimitedOrder;
+    private boolean hasCancelledOrder;
+
+    Uncrosser(MatchingState state, OrderCloser closer, OrderMatcher matcher) {
+        this.state = state;
+        this.orders = state.orders;
+        this.books = state.books;
+        this.closer = closer;
+        this.matcher = matcher;
+        pricer = new AuctionPricer(state);
+    }
+
+    void startUncross(int newInstrumentIndex) {
+        instrumentIndex = newInstrumentIndex;
+        price = state.auctionTable.getPrice(instrumentIndex);
+        if (price == 0) {
+            startPricing();
+        } else {
+            phase = Phase.TRADING;
+        }
+    }
+
+    boolean isFinished() {
+        return phase == Phase.FINISHED;
+    }
+
+    boolean canPause() {
+        return phase == Phase.TRADING;
+    }
+
+    /** Returns about how many orders it has visited, at most {@link #VISITS_PER_STEP}. Reading one counts an eighth. */
+    int runStep() {
+        if (phase == Phase.PRICING) {
+            if (pricer.runStep(VISITS_PER_STEP)) {
+                finishPricing();
+            }
+            return VISITS_PER_STEP / 8;
+        }
+        int visitCount = 0;
+        for (; visitCount < VISITS_PER_STEP && phase != Phase.PRICING && phase != Phase.FINISHED; visitCount++) {
+            switch (phase) {
+                case TRADING -> executeNextTrade();
+                case LIMITING -> limitNextOrder();
+                default -> clearNextOrder();
+            }
+        }
+        return visitCount;
+    }
+
+    private void startPricing() {
+        phase = Phase.PRICING;
+        pricer.startSearch(getInstrument());
+    }
+
+    private void finishPricing() {
+        price = pricer.getPrice();
+        if (price == 0) {
+            phase = Phase.CLEARING;
+        } else if (pricer.mayExceedNotionalLimit()) {
+            phase = Phase.LIMITING;
+            hasCancelledOrder = false;
+            startLimiting(/* isBuy= */ true);
+        } else {
+            startTrading();
+        }
+    }
+
+    private void startLimiting(boolean isBuy) {
+        isLimitingBids = isBuy;
+        nextLimitedOrder = getFirstOrder(isBuy);
+    }
+
+    private void limitNextOrder() {
+        int order = nextLimitedOrder;
+        if (order != 0) {
+            int sessionId = orders.getSessionId(order);
+            nextLimitedOrder =
+                    books.getNextOrder(getInstrument().getBook(isLimitingBids), getMaxKey(isLimitingBids), order);
+            // As in continuous trading, a buy order is checked only on entry unless it is a market order.
+            if ((!isLimitingBids || orders.isMarketOrder(order))
+                    && state.policies.exceedsNotionalLimit(sessionId, price, orders.getQuantity(order))
+                    && closer.applyBarriers(sessionId, order)) {
+                closer.cancelOrder(sessionId, order, Reason.NOTIONAL_LIMIT);
+                hasCancelledOrder = true;
+            }
+        } else if (isLimitingBids) {
+            startLimiting(/* isBuy= */ false);
+        } else if (hasCancelledOrder) {
+            startPricing();
+        } else {
+            startTrading();
+        }
+    }
+
+    private void startTrading() {
+        phase = Phase.TRADING;
+        state.auctionTable.setPrice(instrumentIndex, price);
+    }
+
+    private void executeNextTrade() {
+        int buyOrder = getFirstOrder(/* isBuy= */ true);
+        int sellOrder = getFirstOrder(/* isBuy= */ false);
+        if (buyOrder == 0 || sellOrder == 0) {
+            startPricing();
+            return;
+        }
+        int buyerId = orders.getSessionId(buyOrder);
+        int sellerId = orders.getSessionId(sellOrder);
+        if (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder)) {
+            int quantity = Math.min(orders.getLeavesQuantity(buyOrder), orders.getLeavesQuantity(sellOrder));
+            long tradeId = state.counters.allocateTradeId();
+            state.bands.setReferencePrice(instrumentIndex, price);
+            state.bookEvents.onAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
+            matcher.fillOrder(buyerId, buyOrder, tradeId, quantity, price, TradeFields.AUCTION);
+            matcher.fillOrder(sellerId, sellOrder, tradeId, quantity, price, TradeFields.AUCTION);
+        }
+    }
+
+    private void clearNextOrder() {
+        int order = books.getFirstOrder(getInstrument().bidBook(), Instrument.MARKET_ORDER_KEY);
+        order = order != 0 ? order : books.getFirstOrder(getInstrument().askBook(), Instrument.MARKET_ORDER_KEY);
+        if (order == 0) {
+            phase = Phase.FINISHED;
+        } else if (closer.applyBarriers(orders.getSessionId(order), order)) {
+            closer.cancelOrder(orders.getSessionId(order), order, Reason.UNFILLED_REMAINDER);
+        }
+    }
+
+    /** Returns the first order that can trade at the price, or 0. */
+    private int getFirstOrder(boolean isBuy) {
+        return books.getFirstOrder(getInstrument().getBook(isBuy), getMaxKey(isBuy));
+    }
+
+    private long getMaxKey(boolean isBuy) {
+        return getInstrument().toLevelKey(isBuy, price);
+    }
+
+    private Instrument getInstrument() {
+        return state.instruments.getInstrument(instrumentIndex);
+    }
+}

@@ -1,0 +1,22 @@
+# Auctions
+
+## Problem
+
+A venue could not open, close or reopen through an auction. Four constraints shaped the design: plain limit orders must not pay, bulk
+cancels are swept lazily, an outage leaves cancels overdue, and one thread applies all entries.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| What causes the trades | The operator's command; the log time, as for the opening hours; an entry of the leader | The leader's `UncrossAuctions`. The other two would trade orders whose cancel a gateway still holds. A command or a time only makes the end due, so both share one path. |
+| Which instruments an entry covers | One named by the leader; those that the engine finds due, up to a work limit | The engine's choice. The leader cannot know an instrument's cost, 10,000 entries would take 10,000 commits, and a repeat after a leader change is harmless. |
+| Where market orders rest | Two more lists for each instrument; level key 0 of the book | Key 0. Priority, barriers, sweeps and listings need no new code. The feed skips the price 0. |
+| How the price is found | Totals by level, kept at every order; a walk at the uncross | The walk, over the crossing orders only. Totals would cost every order a write, and would include orders that a barrier has cancelled. |
+| A huge uncross | One entry; finish it at once when a request touches the instrument; freeze the instrument between entries | The freeze, beyond 32,768 trades. The second option stalls everybody exactly for the busy instruments. Cancels stay allowed, since no control refuses one; a second price then clears what they leave crossed. The walk for the price is not split. |
+| The indicative price | Every replica computes it after each change; only learners do, on the leader's command | Learners. The command adds exactly one message for each auction in its range, so the other replicas count without computing. It needs no flag on the order path. |
+| An auction trade in the order-by-order feed | OrderExecuted for both orders; for one | One. Every subscriber that adds up executions stays right. |
+| The indicative price over FIX | Further SecurityStatus messages; an entry type that a subscriber requests | The entry type, 4. SecurityStatus then means a change of phase and nothing else. |
+
+The price band does not apply in an auction, because a reopening after news or a volatility auction exists to move the price past it.
+Every trade now stores its price, also without a band, since the fourth tie-break needs it.
