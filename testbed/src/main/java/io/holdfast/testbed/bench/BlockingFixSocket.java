@@ -1,11 +1,14 @@
 package io.holdfast.testbed.bench;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.Secret;
 import io.holdfast.control.CommandException;
 import io.holdfast.fix.codec.FixFramer;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
+import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.SessionHeader;
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,6 +55,16 @@ final class BlockingFixSocket implements AutoCloseable {
     FixWriter beginMessage(int msgType) {
         writer.begin(output, outputLength, header, msgType, nextSeqNum++, getEpochNs());
         return writer;
+    }
+
+    /** Resets the sequence numbers. */
+    void sendLogon(int heartbeatSeconds, String username, Secret password) {
+        beginMessage(MsgTypes.LOGON).putLong(Tags.ENCRYPT_METHOD, 0);
+        writer.putLong(Tags.HEART_BT_INT, heartbeatSeconds);
+        writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
+        writer.putText(Tags.USERNAME, username);
+        writer.putText(Tags.PASSWORD, password.text());
+        finishMessage();
     }
 
     void finishMessage() {

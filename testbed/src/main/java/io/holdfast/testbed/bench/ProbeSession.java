@@ -63,13 +63,7 @@ final class ProbeSession implements AutoCloseable {
     /** Connects and logs on with a sequence reset. */
     void logOn() {
         socket = new BlockingFixSocket(cluster.getNodes().getConfig(), socketFactory, gateway, header);
-        FixWriter writer = socket.beginMessage(MsgTypes.LOGON);
-        writer.putLong(Tags.ENCRYPT_METHOD, 0);
-        writer.putLong(Tags.HEART_BT_INT, HEARTBEAT_SECONDS);
-        writer.putFlag(Tags.RESET_SEQ_NUM_FLAG, true);
-        writer.putText(Tags.USERNAME, name);
-        writer.putText(Tags.PASSWORD, password.text());
-        socket.finishMessage();
+        socket.sendLogon(HEARTBEAT_SECONDS, name, password);
         expectMessage(MsgTypes.LOGON);
     }
 

@@ -55,6 +55,7 @@ enum Scenario {
     ARCHIVE(RecordScenarios::runArchive),
     VENUE_DROP_COPY(RecordScenarios::runVenueDropCopy),
     MARKET_DATA(MarketDataScenario::runMarketData),
+    AUCTION_CLOSE(AuctionCloseScenario::runCloses),
     FEED_RATE(FeedRateScenario::runFeedRate),
     FOK_FLOOD(Flood.FOK_ORDERS),
     MASS_STATUS_FLOOD(Flood.MASS_STATUS),
@@ -112,6 +113,7 @@ enum Scenario {
                 && this != REFUSAL_COST
                 && this != STORAGE_LIMIT
                 && this != MARKET_DATA
+                && this != AUCTION_CLOSE
                 && this != SITE_LOSS
                 && this != BUSY_OUTAGE
                 && this != OVERLOAD
