@@ -16,8 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Sends rows to the cluster, which applies all of them or none. */
 final class ChangeSet {
-    /** Keeps a message within the 4 KiB that a matcher accepts from an operator. */
-    private static final int MAX_CHUNK_LENGTH = 4000;
+    /** Holds the longest row, and leaves room for the headers within the 4 KiB that a matcher accepts from an operator. */
+    private static final int MAX_CHUNK_LENGTH = Messages.LENGTH_PREFIX_SIZE + Messages.MAX_ROW_LENGTH;
 
     /** Consecutive rows that fit one message. {@code addedInstrumentCount} counts those of the earlier chunks. */
     private record Chunk(int firstRowIndex, int addedInstrumentCount, DirectBuffer items) {}
