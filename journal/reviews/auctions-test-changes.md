@@ -4,3 +4,12 @@
 | --- | --- | --- | --- | --- |
 | `ControlFilesTest.invalidBandIsNamed` | `reference_price` without `band_percent` was an error. | That row is gone, and the round trip covers such an instrument. | The interface's auction rule falls back "to `reference_price`", with or without a band. | Give instruments an ISIN, a currency and a MIC |
 | `FixPortTest.invalidRequestsAreRejected` | MDEntryType 4 was the example of an unsupported type. | The example is 7. | Type 4 is now the indicative price, and the feeds must show auctions. | Add auctions |
+
+## Review
+
+Model-made, by a reviewer who wrote none of the changes.
+
+| test | verdict |
+| --- | --- |
+| `ControlFilesTest.invalidBandIsNamed` | Allowed, and no wider than its reason: a band without a reference price is still an error. |
+| `FixPortTest.invalidRequestsAreRejected` | Allowed by issue 39, which asks for the indicative price. An unsupported type is still checked for 281=8. |
