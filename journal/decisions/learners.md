@@ -49,5 +49,5 @@ The image therefore comes last. Voters still start from nothing, because their d
 ## Stalls of the Raft-level test
 
 `LearnerLogTest` stalled in 2 of 3,000 seeds. In both, every matcher was recovering beside an empty disk, and no learner was involved. Seed 347
-is fixed in the test (`journal/reviews/market-data-test-changes.md`). Seed 2331 is open: the simulated operator confirms only matchers that
-advise it, and one gave no advice, whereas `confirm-disks` confirms every recovering matcher.
+is fixed in the test (`journal/reviews/market-data-test-changes.md`). So is seed 2331, which later recurred as 1656 and 2568: the simulated operator confirmed
+only the matchers that advised it, whereas `confirm-disks` confirms every recovering one (`journal/reviews/quarantine-test-changes.md`).

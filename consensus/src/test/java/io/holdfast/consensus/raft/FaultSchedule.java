@@ -165,10 +165,12 @@ final class FaultSchedule {
                         && IntStream.range(0, cluster.size)
                                 .allMatch(member -> cluster.getLog(member).getRole() != Role.RECOVERING),
                 2000 * MS);
-        for (int member = 0; member < cluster.size; member++) {
-            String advice = String.valueOf(cluster.getLog(member).findWaitReason());
-            if (advice.contains("on the original disk, or run `holdfast confirm-disks`")
-                    && !oldDiskMembers.get(member)) {
+        boolean isAdvised = IntStream.range(0, cluster.size)
+                .mapToObj(member -> String.valueOf(cluster.getLog(member).findWaitReason()))
+                .anyMatch(advice -> advice.contains("on the original disk, or run `holdfast confirm-disks`"));
+        // Like the command, this also confirms a recovering member that has no advice of its own.
+        for (int member = 0; member < cluster.size && isAdvised; member++) {
+            if (cluster.getLog(member).getRole() == Role.RECOVERING && !oldDiskMembers.get(member)) {
                 runOnLog(member, RaftLog::confirmDisk);
             }
         }
