@@ -127,6 +127,14 @@
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
+      <validValue name="QUARANTINED" sinceVersion="5">80</validValue>
+    </enum>
+    <!-- How far a replica has got with a request on which the engine has failed. -->
+    <enum name="QuarantinePhase" encodingType="uint8">
+      <validValue name="FAILED" description="It waits before the entry">0</validValue>
+      <validValue name="RETRYING" description="It will apply the entry as it is">1</validValue>
+      <validValue name="PROPOSED" description="It waits before the entry, also after a restart">2</validValue>
+      <validValue name="DECIDED" description="A marker: every replica refuses the request">3</validValue>
     </enum>
     <!-- Why a gateway refused a message by itself. -->
     <enum name="BusinessRejectReason" encodingType="uint8">
@@ -1639,4 +1647,37 @@
   </sbe:message>
 
   <!-- Quarantine: template IDs 520 to 539. -->
+
+  <!-- An item of a QuarantineState. From an operator, it asks a replica to store the phase. -->
+  <sbe:message name="Quarantine" id="520" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="phase" id="2" type="QuarantinePhase"/>
+    <field name="entryTerm" id="3" type="int64"/>
+    <field name="entryIndex" id="4" type="int64"/>
+    <field name="requestOffset" id="5" type="int32"
+           description="Of the OrderRequest in the uncompressed entry"/>
+    <field name="precedingExecId" id="6" type="int64"
+           description="The last one before the request"/>
+    <field name="mayHaveSentReports" id="7" type="Flag"/>
+    <data name="session" id="8" type="Text"/>
+    <data name="clOrdId" id="9" type="Text"/>
+    <data name="symbol" id="10" type="Text"/>
+    <data name="cause" id="11" type="Text"/>
+  </sbe:message>
+
+  <!-- Asks any node for a ResultPage with its QuarantineState. -->
+  <sbe:message name="QueryQuarantine" id="521" sinceVersion="5">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Also sent between replicas, then with the markers only, and stored in a replica's file. -->
+  <sbe:message name="QuarantineState" id="522" sinceVersion="5">
+    <field name="appliedIndex" id="1" type="int64"/>
+    <field name="blockedIndex" id="2" type="int64"
+           description="The entry before which the replica waits, or 0. A peer answers any other value with its own state"/>
+    <field name="receivedExecId" id="3" type="int64"
+           description="The highest that a gateway has got, or -1"/>
+    <data name="requests" id="4" type="Payload"
+          description="Quarantine items"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -30,6 +30,7 @@ import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryGenerationsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.QueryQuarantineDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
@@ -62,6 +63,7 @@ public final class OperatorGuard implements LinkHandler {
             ListHistoryDecoder.TEMPLATE_ID,
             ListRefusedLogonsDecoder.TEMPLATE_ID,
             QueryGenerationsDecoder.TEMPLATE_ID,
+            QueryQuarantineDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
 
     /** The first is recorded when it is applied, and the second only prepares another command. */

@@ -33,6 +33,12 @@ public final class OperatorReplies {
         sendPage(link, commandId, 0, new UnsafeBuffer(bytes), bytes.length);
     }
 
+    /** Sends a last page with one item. */
+    public static void sendItem(Link link, long commandId, byte[] item) {
+        ExpandableArrayBuffer items = new ExpandableArrayBuffer();
+        sendPage(link, commandId, 0, items, Messages.putItem(items, 0, new UnsafeBuffer(item), 0, item.length));
+    }
+
     public static void sendPage(Link link, long commandId, long nextCursor, DirectBuffer items, int itemBytes) {
         ExpandableArrayBuffer page = new ExpandableArrayBuffer();
         int bodyLength = new ResultPageEncoder()

@@ -14,6 +14,7 @@ import io.holdfast.cli.admin.MembershipCommands;
 import io.holdfast.cli.admin.MoveCommands;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.cli.admin.OrdersCommand;
+import io.holdfast.cli.admin.QuarantineCommand;
 import io.holdfast.cli.admin.ReplaceMatcherCommand;
 import io.holdfast.cli.admin.RetireSiteCommand;
 import io.holdfast.cli.admin.SessionsCommand;
@@ -105,6 +106,7 @@ public final class HoldfastCommand {
             ReplaceMatcherCommand.class,
             RetireSiteCommand.class,
             NodeAdminCommands.Snapshot.class,
+            QuarantineCommand.class,
             NodeAdminCommands.ConfirmDisks.class,
             NodeAdminCommands.ForceRecovery.class);
 

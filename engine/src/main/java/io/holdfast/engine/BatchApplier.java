@@ -40,6 +40,7 @@ final class BatchApplier {
     private final StepBudget budget;
     private final EngineListener listener;
     private final Pipeline pipeline;
+    private final RequestTracker tracker;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderRequestDecoder order = new OrderRequestDecoder();
@@ -55,12 +56,14 @@ final class BatchApplier {
     private int orderSessionId;
     private boolean isOrderUnfinished;
 
-    BatchApplier(EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener) {
+    BatchApplier(
+            EngineState state, Pipeline pipeline, RequestTracker tracker, StepBudget budget, EngineListener listener) {
         this.state = state;
         this.matching = state.matching;
         this.budget = budget;
         this.listener = listener;
         this.pipeline = pipeline;
+        this.tracker = tracker;
     }
 
     /** Returns false if the well-formed batch at {@code offset} is unfinished and must be passed again. */
@@ -96,6 +99,7 @@ final class BatchApplier {
             budget.chargeOperations(1);
             if (isOrderUnfinished) {
                 budget.chargeOperations(OPERATIONS_PER_RESUME);
+                tracker.resumeRequest();
                 onOrderProgress(matching.resumeRequest());
                 continue;
             }
@@ -187,6 +191,7 @@ final class BatchApplier {
                         clientId, orderSessionId, request.getSessionEpoch(), request.getInboundSeqNum())
                 && admitOriginal(request, offset)) {
             state.venue.recordOrderRequest();
+            tracker.startRequest(offset);
             onOrderProgress(matching.applyLoadedRequest(timestampNs));
         }
     }
@@ -240,6 +245,7 @@ final class BatchApplier {
             }
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();
+            tracker.startRequest(requestOffset);
             onOrderProgress(
                     (state.version.isAtLeast(ClusterVersion.V3) && !mayBeAnswered)
                             ? matching.applyHeldRequest(
@@ -275,6 +281,7 @@ final class BatchApplier {
     }
 
     private void onOrderProgress(boolean isFinished) {
+        tracker.finishStep();
         isOrderUnfinished = !isFinished;
         if (isFinished) {
             state.numbering.cancelOrdersIfDisconnected(orderSessionId);

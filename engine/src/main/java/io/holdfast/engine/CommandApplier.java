@@ -193,8 +193,10 @@ final class CommandApplier {
                 defineVenue(new DefineVenueDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case CloseDayDecoder.TEMPLATE_ID ->
                 closeDay(new CloseDayDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
-            case ResumeTradingDecoder.TEMPLATE_ID ->
-                state.matching.getControls().resumeTrading();
+            case ResumeTradingDecoder.TEMPLATE_ID -> {
+                state.matching.getQuarantine().endRowsWithoutInstrument();
+                yield state.matching.getControls().resumeTrading();
+            }
             case RemoveArchivedDaysDecoder.TEMPLATE_ID ->
                 state.closedDays.removeDays(new RemoveArchivedDaysDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)

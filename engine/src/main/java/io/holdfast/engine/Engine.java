@@ -100,6 +100,11 @@ public final class Engine implements Agent {
         return lifecycle.getPipeline().previewEntry(index, buffer, offset, length);
     }
 
+    /** A load of a snapshot replaces it. Any thread may call this. */
+    public RequestTracker getRequestTracker() {
+        return lifecycle.getApplier().getTracker();
+    }
+
     /** Returns the time that all calls of {@link #applyEntry} have taken. */
     public long getApplyTimeNs() {
         return applyTimeNs;

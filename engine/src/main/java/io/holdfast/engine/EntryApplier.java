@@ -28,6 +28,7 @@ final class EntryApplier {
     private final ReportChecksums checksums;
     private final Pipeline pipeline;
     private final StepBudget budget;
+    private final RequestTracker tracker;
     private final BatchApplier batches;
     private final CommandApplier commands;
     private final Runnable startArchive;
@@ -56,8 +57,13 @@ final class EntryApplier {
         this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
         this.startConfirmations = () -> state.sessions.startConfirmations(state.purger::hasPurgedReports);
         this.retention = state.reclaimer.getRetention();
-        this.batches = new BatchApplier(state, pipeline, budget, listener);
+        this.tracker = new RequestTracker(state, pipeline);
+        this.batches = new BatchApplier(state, pipeline, tracker, budget, listener);
         this.commands = new CommandApplier(state, budget, listener);
+    }
+
+    RequestTracker getTracker() {
+        return tracker;
     }
 
     /** Lists the books for market data without waiting for the next entry, and returns the work count. */
@@ -71,6 +77,7 @@ final class EntryApplier {
         }
         int offset = pipeline.startEntry(index, source, sourceOffset, length);
         DirectBuffer buffer = pipeline.getBuffer();
+        tracker.setEntry(index, offset);
         budget.startStep();
         if (!isEntryStarted) {
             feedSessions.startEntry(timestampNs);

@@ -191,6 +191,7 @@ public final class GatewayNode implements Agent {
                 sessions.getPreloader(),
                 transport,
                 matcherCount,
+                router::getHighestExecId,
                 () -> certificates.findProblem(environment.getClock()).or(shedding::findNote));
         transport.listen(
                 addresses.getAdminBindAddress(),

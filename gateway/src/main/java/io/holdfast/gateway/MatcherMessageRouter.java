@@ -40,6 +40,7 @@ final class MatcherMessageRouter {
     private final FirmSpreadDecoder spread = new FirmSpreadDecoder();
     private final ResendBatchDecoder resendBatch = new ResendBatchDecoder();
     private final OpenOrdersDecoder openOrders = new OpenOrdersDecoder();
+    private long highestExecId;
 
     MatcherMessageRouter(
             LoopClock clock,
@@ -52,6 +53,11 @@ final class MatcherMessageRouter {
         this.directory = directory;
         this.fetches = fetches;
         this.logons = logons;
+    }
+
+    /** ExecIDs rise along the log, so this process has got no result of a later request. */
+    long getHighestExecId() {
+        return highestExecId;
     }
 
     /** Returns false for a message that a gateway does not expect. */
@@ -99,6 +105,7 @@ final class MatcherMessageRouter {
         delivery.wrapAndApplyHeader(buffer, offset, header);
         ActiveSession session = directory.findActive(delivery.sessionId());
         report.wrapAndApplyHeader(buffer, delivery.limit() + ReportDeliveryDecoder.reportHeaderLength(), header);
+        highestExecId = Math.max(highestExecId, report.execId());
         if (session != null) {
             session.onReport(delivery.reportIndex(), report);
         } else {

@@ -13,6 +13,7 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.QuarantineReport;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DrainGatewayDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -23,11 +24,13 @@ import io.holdfast.protocol.sbe.MoveSessionDecoder;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.PreloadSessionDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
+import io.holdfast.protocol.sbe.QueryQuarantineDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -46,6 +49,7 @@ final class OperatorService implements LinkHandler {
     private final Preloader preloader;
     private final Transport transport;
     private final int matcherCount;
+    private final LongSupplier highestExecId;
     private final Supplier<Optional<String>> noteSource;
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -59,6 +63,7 @@ final class OperatorService implements LinkHandler {
             Preloader preloader,
             Transport transport,
             int matcherCount,
+            LongSupplier highestExecId,
             Supplier<Optional<String>> noteSource) {
         this.client = client;
         this.matcherHandler = matcherHandler;
@@ -67,6 +72,7 @@ final class OperatorService implements LinkHandler {
         this.preloader = preloader;
         this.transport = transport;
         this.matcherCount = matcherCount;
+        this.highestExecId = highestExecId;
         this.noteSource = noteSource;
     }
 
@@ -84,6 +90,7 @@ final class OperatorService implements LinkHandler {
             switch (templateId) {
                 case QueryNodeDecoder.TEMPLATE_ID -> sendStatus(link);
                 case ListRefusedLogonsDecoder.TEMPLATE_ID -> sendRefusedLogons(link, message);
+                case QueryQuarantineDecoder.TEMPLATE_ID -> sendQuarantineReport(link, message);
                 case DrainGatewayDecoder.TEMPLATE_ID -> drainGateway(link, message);
                 case PreloadSessionDecoder.TEMPLATE_ID -> preloadSession(link, message);
                 case MoveSessionDecoder.TEMPLATE_ID -> moveSession(link, message);
@@ -124,6 +131,16 @@ final class OperatorService implements LinkHandler {
         ListRefusedLogonsDecoder query = new ListRefusedLogonsDecoder().wrapAndApplyHeader(message, 0, headerDecoder);
         int length = fixPort.getRefusedLogons().encodePage(query, reply);
         OperatorReplies.sendPage(link, query.commandId(), /* nextCursor= */ 0, reply, length);
+    }
+
+    private void sendQuarantineReport(Link link, DirectBuffer message) {
+        long execId = client.isRegistered() ? highestExecId.getAsLong() : QuarantineReport.UNKNOWN_EXEC_ID;
+        OperatorReplies.sendItem(
+                link,
+                new QueryQuarantineDecoder()
+                        .wrapAndApplyHeader(message, 0, headerDecoder)
+                        .commandId(),
+                QuarantineReport.ofGateway(execId).encodeMessage());
     }
 
     private void drainGateway(Link link, DirectBuffer message) {

@@ -24,6 +24,8 @@ import io.holdfast.matcher.leader.LeaderTasks;
 import io.holdfast.matcher.operator.NodeControl;
 import io.holdfast.matcher.operator.OperatorService;
 import io.holdfast.matcher.operator.StatusReporter;
+import io.holdfast.matcher.quarantine.QuarantineGuard;
+import io.holdfast.matcher.quarantine.QuarantineRequests;
 import io.holdfast.matcher.repair.RecordExchange;
 import io.holdfast.matcher.repair.RecordServer;
 import io.holdfast.matcher.replica.ChecksumGuard;
@@ -69,6 +71,7 @@ final class EngineAgent implements Agent {
     private final LinkBridge memberBridge;
     private final Engine engine;
     private final Replica replica;
+    private final QuarantineGuard quarantine;
     private final LogProxy log;
     private final Proposer proposer;
     private final GatewayLiveness liveness;
@@ -128,6 +131,8 @@ final class EngineAgent implements Agent {
                 options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
                 new EngineEvents());
         replica = new Replica(engine, new ReplicaEvents());
+        quarantine =
+                new QuarantineGuard(environment, connections.consensusLoop(), config.getMembership(), engine, replica);
         int ringBytes = options.threading().ringBytes();
         LinkRouter router = new LinkRouter(config, index, connections.knownGateways(), environment.getClock());
         clientBridge = new LinkBridge(connections.ioLoop(), environment, ringBytes, options.linkOptions(), router);
@@ -171,6 +176,7 @@ final class EngineAgent implements Agent {
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
         NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
+        status.addNoteSource(quarantine::findNote);
         status.addNoteSource(recordExchange::getWaitReason);
         status.addNoteSource(archive::findNote);
         Certificates certificates = Certificates.readCertificates(config, NodeId.ofMatcher(index));
@@ -241,12 +247,17 @@ final class EngineAgent implements Agent {
                         environment.getClock(),
                         history,
                         connections.keyring(),
-                        new GenerationRequests(environment, connections.binding(), operators)));
+                        new GenerationRequests(
+                                environment, connections.binding(), new QuarantineRequests(quarantine, operators))));
     }
 
     /** Any loop may call it. */
     void recordLeaderChange(LeaderChange change) {
         environment.execute(() -> incidents.recordLeaderChange(change));
+    }
+
+    QuarantineGuard getQuarantineGuard() {
+        return quarantine;
     }
 
     EngineProxy getProxy() {
@@ -280,6 +291,7 @@ final class EngineAgent implements Agent {
         gatewayOutput.setApplyBacklogNs(log.getStatus().applyBacklogNs(), nowNs);
         incidents.pollStatus(log.getStatus(), nowNs);
         int workCount = log.readEvents();
+        quarantine.pollTimer(nowNs);
         workCount += proposer.proposeEntry(replica.getTerm());
         if (replica.isLeader()) {
             // Before the stalled links refill the entry, so that a saturated leader still runs its tasks.
@@ -288,8 +300,11 @@ final class EngineAgent implements Agent {
         budgetMonitor.pollTimer(nowNs);
         workCount += clientBridge.doWork(nowNs) + memberBridge.doWork(nowNs);
         workCount += log.applyEntries();
+        if (quarantine.isStopped()) {
+            return 0;
+        }
         log.publishEngineState(
-                engine.isVersionServed() && !replica.isDisputed(),
+                engine.isVersionServed() && !replica.isDisputed() && !replica.isBlocked(),
                 engine.getActiveVersion(),
                 measureReadStallNs(nowNs));
         log.flush();

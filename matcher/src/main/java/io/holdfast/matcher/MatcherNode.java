@@ -12,6 +12,8 @@ import io.holdfast.consensus.storage.LogDirectory;
 import io.holdfast.engine.EngineWarmUp;
 import io.holdfast.matcher.channel.CommandChannel;
 import io.holdfast.matcher.log.ConsensusAgent;
+import io.holdfast.matcher.quarantine.MarkerExchange;
+import io.holdfast.matcher.quarantine.QuarantineGuard;
 import io.holdfast.matcher.replica.KnownGateways;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.ChildLoop;
@@ -123,9 +125,12 @@ public final class MatcherNode implements Agent {
         ioChild.setAgent(createIoAgent(commands, clientForwarder));
 
         LinkForwarder memberForwarder = engine.getMemberForwarder();
+        MarkerExchange markers = getQuarantineGuard().getExchange();
         LinkRouter memberRouter = new LinkRouter(config, index, knownGateways, consensusLoop.getClock());
-        memberRouter.setHandler(NodeId.Kind.MATCHER, consensus.createLinkHandler(memberForwarder));
-        memberRouter.setHandler(NodeId.Kind.LEARNER, consensus.createLearnerHandler(memberForwarder));
+        memberRouter.setHandler(
+                NodeId.Kind.MATCHER, markers.observeLinks(consensus.createLinkHandler(memberForwarder)));
+        memberRouter.setHandler(
+                NodeId.Kind.LEARNER, markers.observeLinks(consensus.createLearnerHandler(memberForwarder)));
         consensusChild.setAgent(
                 createConsensusAgent(transport.moveMatcherLinks(consensusLoop, memberRouter), memberForwarder));
 
@@ -149,6 +154,10 @@ public final class MatcherNode implements Agent {
                 .hasCorePerThread();
         return new MatcherNode(
                 config, index, environment, options, RaftLog::new, HostShare.detectMemoryBytes(), sharesFollowerThread);
+    }
+
+    public QuarantineGuard getQuarantineGuard() {
+        return engine.getQuarantineGuard();
     }
 
     public Metrics getMetrics() {

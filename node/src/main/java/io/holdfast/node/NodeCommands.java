@@ -27,6 +27,7 @@ import io.holdfast.protocol.Messages;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -101,7 +102,11 @@ public final class NodeCommands {
                 ClusterRestart restart = ClusterRestart.createForGateway(node.getMetrics());
                 WarmUpThread.startForGateway(config, node, environment, restart);
                 return new NodeRunner.Node(
-                        faults.decorateAgent(node), metrics.registry, node::requestShutdown, restart::isInProgress);
+                        faults.decorateAgent(node),
+                        metrics.registry,
+                        node::requestShutdown,
+                        restart::isInProgress,
+                        Optional.empty());
             });
         }
     }
@@ -138,7 +143,11 @@ public final class NodeCommands {
                 SoftHeapLimit.startAdjusting();
                 WarmUpThread.startForLearner(config);
                 return new NodeRunner.Node(
-                        faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, () -> false);
+                        faults.decorateAgent(node),
+                        node.getMetrics(),
+                        node::requestShutdown,
+                        () -> false,
+                        Optional.of(node.getQuarantineGuard()));
             });
         }
     }
@@ -171,7 +180,11 @@ public final class NodeCommands {
                 ClusterRestart restart = ClusterRestart.createForMatcher(node);
                 WarmUpThread.startForMatcher(config, restart);
                 return new NodeRunner.Node(
-                        faults.decorateAgent(node), node.getMetrics(), node::requestShutdown, restart::isInProgress);
+                        faults.decorateAgent(node),
+                        node.getMetrics(),
+                        node::requestShutdown,
+                        restart::isInProgress,
+                        Optional.of(node.getQuarantineGuard()));
             });
         }
     }

@@ -7,6 +7,7 @@ import io.holdfast.config.Metrics;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.ReleaseVersion;
 import io.holdfast.engine.snapshot.SnapshotReader;
+import io.holdfast.matcher.quarantine.QuarantineGuard;
 import io.holdfast.node.flight.FlightRecorder;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -38,7 +40,11 @@ final class NodeRunner {
 
     /** {@code shutdownRequest} takes the action to run once the node has handed its work over. */
     record Node(
-            Agent agent, Metrics metrics, Consumer<Runnable> shutdownRequest, BooleanSupplier isPlacementDeferred) {}
+            Agent agent,
+            Metrics metrics,
+            Consumer<Runnable> shutdownRequest,
+            BooleanSupplier isPlacementDeferred,
+            Optional<QuarantineGuard> quarantine) {}
 
     private NodeRunner() {}
 
@@ -78,10 +84,19 @@ final class NodeRunner {
             addVersionMetrics(node.metrics(), config);
             server.publishMetrics(node.metrics());
             FlightRecorder.startRecording(loop, node.metrics());
+            Optional<FailedRequestExit> failureExit = node.quarantine().map(FailedRequestExit::new);
             placeThreads(config, nodeId, loop, node);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(loop, node, exitCode), "shutdown"));
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(
+                            () -> {
+                                failureExit.ifPresent(FailedRequestExit::cancelRestart);
+                                shutDown(loop, node, exitCode);
+                            },
+                            "shutdown"));
             SystemdWatchdog.startNotifying(server::getLastIterationNs);
-            exitCode.complete(runLoop(loop, node.agent(), server));
+            int status = runLoop(loop, node.agent(), server);
+            failureExit.ifPresent(FailedRequestExit::restartIfDue);
+            exitCode.complete(status);
         } catch (UncheckedIOException e) {
             throw new CommandException(RestartPolicy.selectExitCode(e, Duration.ZERO), String.valueOf(e.getMessage()));
         } finally {

@@ -4,6 +4,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.Metrics;
+import io.holdfast.consensus.StateMachine;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.DataDirectory;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** One machine that runs a production matcher or gateway, through all its restarts. */
 abstract sealed class ClusterMember permits MatcherMember, GatewayMember, LearnerMember {
@@ -37,6 +39,9 @@ abstract sealed class ClusterMember permits MatcherMember, GatewayMember, Learne
 
     /** False for a gateway that is not yet added or is retired. No process then starts. */
     boolean isInService = true;
+
+    /** Changes the replica of each later process, as another build would. */
+    Consumer<StateMachine> replicaModifier = _ -> {};
 
     private final RunReport report;
     private final SplittableRandom formatRandom;

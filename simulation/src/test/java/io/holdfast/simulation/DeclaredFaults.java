@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.check.VenueRules;
+import io.holdfast.protocol.FailedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ final class DeclaredFaults {
     final Map<String, Interval> killSwitchesByFirm = new HashMap<>();
 
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
+
+    final List<FailedRequest> quarantinedRequests = new ArrayList<>();
+
     long maxClockErrorNs;
 
     /** A majority of the matchers may have wrong clocks, so log time may pass the close and then step back. */

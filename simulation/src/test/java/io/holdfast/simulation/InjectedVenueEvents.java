@@ -34,6 +34,12 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     }
 
     @Override
+    public boolean hasQuarantinedRequest(SessionProfile session) {
+        return simulation.declaredFaults.quarantinedRequests.stream()
+                .anyMatch(request -> request.session().equals(session.name()));
+    }
+
+    @Override
     public boolean mayCloseDay(Interval interval) {
         return dayCloses.stream().anyMatch(interval::overlaps);
     }

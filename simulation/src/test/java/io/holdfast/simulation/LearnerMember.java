@@ -46,12 +46,10 @@ final class LearnerMember extends ClusterMember {
     @Override
     Agent createAgent(Environment environment) {
         learner = new LearnerNode(
-                getConfig(),
-                id.index(),
-                environment,
-                plan.matcherOptions(),
-                () -> SUBSCRIBERS,
-                replica -> new ObservedStateMachine(replica, entryHashes, new ApplyCost(simulator, node)));
+                getConfig(), id.index(), environment, plan.matcherOptions(), () -> SUBSCRIBERS, replica -> {
+                    replicaModifier.accept(replica);
+                    return new ObservedStateMachine(replica, entryHashes, new ApplyCost(simulator, node));
+                });
         addMetrics(learner.getMetrics());
         return learner;
     }

@@ -65,6 +65,7 @@ final class MatcherMember extends ClusterMember implements LogFactory {
 
     @Override
     public StateMachine decorateReplica(int index, StateMachine replica) {
+        replicaModifier.accept(replica);
         stateMachine = new ObservedStateMachine(replica, entryHashes, applyCost);
         return stateMachine;
     }

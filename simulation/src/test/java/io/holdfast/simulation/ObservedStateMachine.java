@@ -56,6 +56,11 @@ final class ObservedStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean hasCapacity() {
+        return target.hasCapacity();
+    }
+
+    @Override
     public void onRoleChanged(Role role, long term) {
         isLeader = role == Role.LEADER;
         target.onRoleChanged(role, term);

@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static io.holdfast.simulation.Durations.MILLISECOND_NS;
 
+import io.holdfast.config.ClusterConfig;
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
@@ -63,7 +64,7 @@ final class RecordingChecker {
                 events,
                 getCloseEpochNs(),
                 Duration.ofNanos(faults.maxClockErrorNs + MAX_LOG_TIME_ERROR_NS),
-                VenueRules.ofConfig(plan.config(), faults.firmBlocks));
+                VenueRules.ofConfig(getFinalConfig(), faults.firmBlocks));
         CheckResult result = HistoryChecker.checkRecordings(List.of(recording), options, simulation.feedRecording);
         result.examples().forEach(violation -> report.addFailure(violation.toString()));
         result.counts().forEach((counter, count) -> report.addCount("brokers " + counter, count));
@@ -74,6 +75,19 @@ final class RecordingChecker {
                 .filter(history -> !mayHaveReclaimed || history.getEventCount() < sequenceLease)
                 .forEach(history -> checkNumbering(history, originNs));
         recording.sessions().forEach(history -> checkConnections(history, recording.faults(), events));
+    }
+
+    /** A quarantine has halted its instrument for a part of the run. */
+    private ClusterConfig getFinalConfig() {
+        ClusterConfig config = plan.config();
+        return config.withDefinitions(
+                config.sessions(),
+                config.instruments().stream()
+                        .map(instrument -> faults.quarantinedRequests.stream()
+                                        .anyMatch(request -> request.symbol().equals(instrument.symbol()))
+                                ? instrument.withHalted(true)
+                                : instrument)
+                        .toList());
     }
 
     /** The scheduled close enters the log with the first entry after its time, which an outage may delay. */

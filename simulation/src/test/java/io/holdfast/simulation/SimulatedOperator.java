@@ -119,8 +119,7 @@ final class SimulatedOperator implements Agent, LinkHandler {
         sendMessage(simulator, target, new UnsafeBuffer(command.buffer(), 0, command.limit()));
     }
 
-    private static void sendCommand(
-            Simulator simulator, ClusterMember target, DirectBuffer command, Runnable onSuccess) {
+    static void sendCommand(Simulator simulator, ClusterMember target, DirectBuffer command, Runnable onSuccess) {
         sendMessage(simulator, target, command, reply -> {
             if (new CommandResultDecoder()
                             .wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder())

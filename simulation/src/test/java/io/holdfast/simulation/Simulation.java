@@ -85,6 +85,14 @@ final class Simulation {
         if (seed >= FIRST_BOOT_ID_SEED) {
             simulation.cluster.matchers.forEach(matcher -> matcher.node.enableBootId());
         }
+        if (QuarantineSchedule.isUsedBy(seed)) {
+            QuarantineSchedule schedule = new QuarantineSchedule(simulation);
+            simulation.runWithFaults(() -> {
+                simulation.learners.ifPresent(SimulatedLearners::startFaults);
+                schedule.injectFaults();
+            });
+            return simulation;
+        }
         GatewayOperations operations = new GatewayOperations(simulation);
         operations.prepareCluster();
         simulation.runWithFaults(() -> {

@@ -10,6 +10,7 @@ enum StopCause {
     IO_ERROR("an I/O error", "Input/output error"),
     FENCED("a replacement", "has fenced"),
     RETIREMENT("a retirement", "has been retired"),
+    FAILED_REQUEST("a failed request", "restarting from the last snapshot"),
     OLD_RELEASE("a later cluster version", "upgrade this|the cluster state in .* has format version");
 
     final String countName;

@@ -7,6 +7,7 @@ import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.HistoryReader;
 import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.QuarantineClient;
 import java.io.Console;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -72,6 +73,10 @@ public final class StatusCommand extends AdminCommand {
         HistoryReader history = new HistoryReader(client, status);
         Supplier<List<HistoryEvent>> outages = history.requestRecentEvents(History.Topic.OUTAGES, HISTORY_TIMEOUT);
         Supplier<List<HistoryEvent>> failovers = history.requestRecentEvents(History.Topic.FAILOVERS, HISTORY_TIMEOUT);
+        view.setFailedRequest(new QuarantineClient(client, HISTORY_TIMEOUT)
+                .queryNodes(status.listStoppedNodes()).values().stream()
+                        .flatMap(report -> report.findFailure().stream())
+                        .findFirst());
         view.setIncidents(outages.get(), failovers.get());
         if (isWatching && !output.isJson()) {
             boolean isTerminal = Optional.ofNullable(System.console())

@@ -8,6 +8,7 @@ import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.FailedRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class StatusView {
     private List<Row> outages = List.of();
     private List<Row> failovers = List.of();
     private ClusterStatus status = new ClusterStatus(List.of());
+    private Optional<FailedRequest> failedRequest = Optional.empty();
     private long sampleTimeNs;
 
     private @Nullable Long requestsPerSecond;
@@ -42,6 +44,10 @@ final class StatusView {
                 .orElse(null);
         status = sample;
         sampleTimeNs = nowNs;
+    }
+
+    void setFailedRequest(Optional<FailedRequest> request) {
+        failedRequest = request;
     }
 
     void setIncidents(List<HistoryEvent> outageEvents, List<HistoryEvent> failoverEvents) {
@@ -63,6 +69,12 @@ final class StatusView {
                 .addValue("warnings", listWarnings())
                 .addValue("headroom_percent", findHeadroomPercent().orElse(null))
                 .addValue("shedding", status.isShedding())
+                .addValue(
+                        "failed_request",
+                        failedRequest
+                                .map(request ->
+                                        QuarantineCommand.createRow(request).getValues())
+                                .orElse(null))
                 .addRows("nodes", listNodeRows())
                 .addRows("outages", outages)
                 .addRows("failovers", failovers);

@@ -42,6 +42,14 @@ public record ClusterStatus(List<NodeStatus> nodes) {
                 .toList();
     }
 
+    /** Returns the replicas whose engine a request has stopped. */
+    public List<NodeId> listStoppedNodes() {
+        return nodes.stream()
+                .filter(NodeStatus::hasFailedRequestNote)
+                .map(NodeStatus::node)
+                .toList();
+    }
+
     public NodeStatus getNode(NodeId id) {
         return nodes.stream().filter(node -> node.node().equals(id)).findFirst().orElseThrow();
     }

@@ -113,6 +113,11 @@ public record NodeStatus(
         return state != null && note != null && note.contains("_tls certificate ");
     }
 
+    /** Tells whether the note names a request that has stopped the engine. */
+    public boolean hasFailedRequestNote() {
+        return state != null && note != null && note.contains(" has stopped the engine");
+    }
+
     public boolean isMatcher() {
         return node.kind() == NodeId.Kind.MATCHER;
     }

@@ -31,6 +31,7 @@ import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryGenerationsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
+import io.holdfast.protocol.sbe.QueryQuarantineEncoder;
 import io.holdfast.protocol.sbe.RaiseGenerationsEncoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;
@@ -241,6 +242,13 @@ public final class Requests {
                 .matcherIndex(matcherIndex)
                 .port(port)
                 .ipAddress(ipAddress)
+                .limit());
+    }
+
+    static NodeRequest createQueryQuarantine() {
+        return commandId -> encodeMessage((buffer, header) -> new QueryQuarantineEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
                 .limit());
     }
 

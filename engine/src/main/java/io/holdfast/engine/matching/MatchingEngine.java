@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
@@ -56,6 +57,7 @@ public final class MatchingEngine {
     private final VenueControls controls;
     private final Supervision supervision;
     private final Auctions auctions;
+    private final QuarantinedRequests quarantine;
     private final FeedSessions feedSessions;
     private final TradeCanceller tradeCanceller;
     private final InstrumentMerger instrumentMerger;
@@ -126,6 +128,8 @@ public final class MatchingEngine {
         controls = new VenueControls(state, statusPublisher, this::cancelFirmOrders);
         supervision = new Supervision(state, closer, sweeps, reports);
         auctions = new Auctions(state, closer, matcher, statusPublisher, reports, UNCROSS_QUANTA_PER_ENTRY * quantum);
+        quarantine = new QuarantinedRequests(
+                memory, state, resolver, index -> auctions.setPhase(index, InstrumentPhase.HALTED, /* endTimeNs= */ 0));
         feedSessions = new FeedSessions(
                 state.bookEvents,
                 state.counters,
@@ -197,6 +201,15 @@ public final class MatchingEngine {
 
     public Auctions getAuctions() {
         return auctions;
+    }
+
+    public QuarantinedRequests getQuarantine() {
+        return quarantine;
+    }
+
+    /** Tells whether the unfinished request still waits, for the order history or for a sweep, before it is handled. */
+    public boolean isRequestUnanswered() {
+        return isRequestUnanswered;
     }
 
     public FeedSessions getFeedSessions() {
@@ -364,7 +377,12 @@ public final class MatchingEngine {
                 return false;
             }
             isRequestUnanswered = false;
-            handler.handleRequest(request);
+            Reason refusal = quarantine.isActive() ? quarantine.screenRequest(request) : Reason.NONE;
+            if (refusal == Reason.NONE) {
+                handler.handleRequest(request);
+            } else {
+                handler.refuseRequest(request, refusal);
+            }
         }
         matcher.matchTaker(quantum);
         commands.overtakenMassCancel.cancelOrders(request, quantum);

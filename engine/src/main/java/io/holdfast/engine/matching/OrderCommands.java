@@ -54,17 +54,11 @@ final class OrderCommands {
         }
         Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
-        long orderId = reason == Reason.NONE ? state.counters.allocateOrderId() : 0;
-        int order = orders.createOrder(request, orderId, instrument == null ? 0 : instrument.index());
-        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
         if (reason != Reason.NONE || instrument == null) {
-            orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
-            recorder.recordRejectedOrder(request, order);
-            if (state.rules.isVersion4Active()) {
-                state.sessionOrders.addFinishedOrder(request.sessionId, order);
-            }
-            refuseUpdate(request, 0, reason);
+            rejectNewOrder(request, reason);
         } else {
+            long orderId = state.counters.allocateOrderId();
+            int order = createOrder(request, orderId);
             state.heldCancelTargets.onOrderAccepted(order, orderId);
             state.firms.addOrder(request.sessionId, order);
             reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
@@ -83,12 +77,7 @@ final class OrderCommands {
             return;
         }
         if (reason != Reason.NONE) {
-            int namedOrder = state.rules.isVersion2Active() ? order : 0;
-            int clOrdId = recorder.storeClOrdId(request, namedOrder);
-            if (namedOrder != 0 && orders.isOpen(namedOrder)) {
-                state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
-            }
-            refuseUpdate(request, order, reason);
+            rejectAmendment(request, order, reason);
             return;
         }
         if (state.rules.isVersion2Active()) {
@@ -165,12 +154,51 @@ final class OrderCommands {
         }
     }
 
+    /** Rejects a request without validating it, and uses up its ClOrdID. */
+    void rejectUpdate(Request request, Reason reason) {
+        if (request.isAmendment()) {
+            rejectAmendment(request, resolver.findAmendedOrder(request), reason);
+        } else if (request.type == RequestType.MASS_CANCEL) {
+            recorder.storeClOrdId(request, 0);
+            refuseUpdate(request, 0, reason);
+        } else if (request.isFromEarlierDay) {
+            refuseUpdate(request, 0, reason);
+        } else {
+            rejectNewOrder(request, reason);
+        }
+    }
+
     void refuseUpdate(Request request, int order, Reason reason) {
         if (request.type == RequestType.MASS_CANCEL) {
             reports.reportMassCancel(request, 0, reason);
         } else {
             reports.reportAnswer(request, order, FixCodes.REJECTED, reason);
         }
+    }
+
+    private int createOrder(Request request, long orderId) {
+        int order = orders.createOrder(request, orderId, request.instrument == null ? 0 : request.instrument.index());
+        orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
+        return order;
+    }
+
+    private void rejectNewOrder(Request request, Reason reason) {
+        int order = createOrder(request, /* orderId= */ 0);
+        orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
+        recorder.recordRejectedOrder(request, order);
+        if (state.rules.isVersion4Active()) {
+            state.sessionOrders.addFinishedOrder(request.sessionId, order);
+        }
+        refuseUpdate(request, 0, reason);
+    }
+
+    private void rejectAmendment(Request request, int order, Reason reason) {
+        int namedOrder = state.rules.isVersion2Active() ? order : 0;
+        int clOrdId = recorder.storeClOrdId(request, namedOrder);
+        if (namedOrder != 0 && orders.isOpen(namedOrder)) {
+            state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
+        }
+        refuseUpdate(request, order, reason);
     }
 
     /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */

@@ -70,6 +70,36 @@ final class RequestHandler {
         }
     }
 
+    /** Refuses a request on a path that shares as little as possible with {@link #handleRequest}, which has failed on it. */
+    void refuseRequest(Request request, Reason reason) {
+        switch (request.type) {
+            case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL -> refuseUpdate(request, reason);
+            case STATUS -> reports.refuseStatusRequest(request, reason);
+            case MASS_STATUS -> reports.reportEmptyMassStatus(request, reason);
+            case TRADING_SESSION_STATUS, SECURITY_STATUS, SECURITY_LIST -> reports.refuseMarketRequest(request, reason);
+            default -> {}
+        }
+    }
+
+    /** A gateway has answered its own refusal, and a duplicate must not look like the refusal of its first use. */
+    private void refuseUpdate(Request request, Reason reason) {
+        if (Messages.isRefusedByGateway(request.refusal)) {
+            return;
+        }
+        if (request.isTruncated || clOrdIds.isFull() || state.texts.isFull()) {
+            handleUnstorableUpdate(request);
+            return;
+        }
+        int firstUse = resolver.findFirstUse(request);
+        if (resolver.isResendOfRefusal(request, firstUse)) {
+            commands.refuseUpdate(request, clOrdIds.getOrder(firstUse), request.refusal);
+        } else if (resolver.isDuplicate(request, firstUse)) {
+            handleDuplicate(request, clOrdIds.getOrder(firstUse));
+        } else {
+            commands.rejectUpdate(request, reason);
+        }
+    }
+
     private void handleUpdate(Request request) {
         if (Messages.isRefusedByGateway(request.refusal)) {
             if (request.refusal == Reason.STORAGE_REJECTED && !request.isHeld) {

@@ -213,7 +213,7 @@ public final class SessionDirectory {
         return decoder.wrapAndApplyHeader(scratch, 0, headerDecoder);
     }
 
-    String getSenderCompId(int sessionId) {
+    public String getSenderCompId(int sessionId) {
         return senderCompIds.getName(sessionId);
     }
 

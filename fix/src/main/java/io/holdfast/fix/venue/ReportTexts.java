@@ -121,6 +121,7 @@ final class ReportTexts {
             case VENUE_CLOSED -> "The venue is closed; cancels still work";
             case OUTSIDE_PRICE_BAND -> "Price(44) is outside the price band";
             case UNFILLED_IN_PRICE_BAND -> "Remainder cannot be filled within the price band";
+            case QUARANTINED -> "The venue failed on this request and has refused it";
             case FIRM_BLOCKED -> "The firm is blocked by the venue operator";
             case FIRM_NOTIONAL_LIMIT -> "Open notional would exceed the firm's limit";
             case REGULATORY_FIELDS_LIMIT -> "Regulatory fields exceed the limit of 1024 bytes, or 252 each";

@@ -171,6 +171,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return matchers.getHighestLeaderTerm();
     }
 
+    /** Tells whether this process's registration, which follows all that an earlier one has seen, was applied. */
+    public boolean isRegistered() {
+        return clientEpoch != 0;
+    }
+
     /** Returns the highest log index known to be committed. */
     public long getWitnessedIndex() {
         return matchers.getWitnessedIndex();

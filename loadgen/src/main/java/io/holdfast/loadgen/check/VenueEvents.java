@@ -42,6 +42,11 @@ public interface VenueEvents {
     /** Returns whether a report that was created at or after {@code createdNs} may have outlived its retention. */
     boolean mayReclaimReports(long createdNs);
 
+    /** A quarantined cancel and its retries are refused, also after a pending notice. */
+    default boolean hasQuarantinedRequest(SessionProfile session) {
+        return false;
+    }
+
     /** Returns whether the books may hold orders that this run did not send. */
     boolean mayHaveForeignOrders();
 

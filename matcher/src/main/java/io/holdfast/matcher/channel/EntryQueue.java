@@ -66,7 +66,7 @@ final class EntryQueue {
 
     /** Returns the count of calls to the state machine. */
     int applyEntries() {
-        if (entries.isEmpty()) {
+        if (entries.isEmpty() || !stateMachine.hasCapacity()) {
             hasBacklog = false;
             return 0;
         }

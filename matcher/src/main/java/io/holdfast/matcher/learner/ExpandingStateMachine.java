@@ -33,6 +33,11 @@ final class ExpandingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean hasCapacity() {
+        return replica.hasCapacity();
+    }
+
+    @Override
     public void onRoleChanged(Role role, long term) {
         replica.onRoleChanged(role, term);
     }

@@ -20,6 +20,8 @@ import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.log.MemberLinks;
 import io.holdfast.matcher.operator.LearnerOperatorService;
+import io.holdfast.matcher.quarantine.QuarantineGuard;
+import io.holdfast.matcher.quarantine.QuarantineRequests;
 import io.holdfast.matcher.repair.RecordExchange;
 import io.holdfast.matcher.repair.ScrubMetrics;
 import io.holdfast.matcher.replica.ChecksumGuard;
@@ -60,6 +62,7 @@ public final class LearnerNode implements Agent {
     private final Engine engine;
     private final Replica replica;
     private final LearnerChecksumGuard checksumGuard;
+    private final QuarantineGuard quarantine;
     private final LearnerLog log;
     private final RecordExchange recordExchange;
     private final ArchiveService archive;
@@ -89,6 +92,7 @@ public final class LearnerNode implements Agent {
                 new EngineEvents());
         replica = new Replica(engine, new ReplicaEvents());
         replica.onRoleChanged(Role.FOLLOWER, 0);
+        quarantine = new QuarantineGuard(environment, environment, config.getMembership(), engine, replica);
         checksumGuard = new LearnerChecksumGuard(replica, environment::stopNode);
         RaftConfig.Sizes sizes = options.logSizes();
         log = new LearnerLog(
@@ -118,7 +122,8 @@ public final class LearnerNode implements Agent {
         services.addService(archive.getPeerHandler(), ResultPageDecoder.class);
         LinkRouter router = new LinkRouter(
                 config, ReplicatedLog.NO_NODE, new KnownGateways(GatewaySet.EMPTY), environment.getClock());
-        router.setHandler(NodeId.Kind.MATCHER, new MemberLinks(() -> log, services));
+        router.setHandler(
+                NodeId.Kind.MATCHER, quarantine.getExchange().observeLinks(new MemberLinks(() -> log, services)));
         LinkHandler operators = new LearnerOperatorService(
                 environment, engine, replica, archive, log, transport, metrics::getNodeState, this::findNote, config);
         router.setHandler(
@@ -128,7 +133,7 @@ public final class LearnerNode implements Agent {
                         environment.getClock(),
                         new History(environment),
                         credentials.keyring(),
-                        new GenerationRequests(environment, binding, operators)));
+                        new GenerationRequests(environment, binding, new QuarantineRequests(quarantine, operators))));
         transport.listen(config.getLearner(id).getAdminBindAddress(), router);
         for (NodeId matcher : config.listNodes(NodeId.Kind.MATCHER)) {
             transport.dial(matcher, config.getOperatorAddress(matcher), router);
@@ -151,6 +156,10 @@ public final class LearnerNode implements Agent {
         return metrics;
     }
 
+    public QuarantineGuard getQuarantineGuard() {
+        return quarantine;
+    }
+
     public LearnerLog getLog() {
         return log;
     }
@@ -167,7 +176,12 @@ public final class LearnerNode implements Agent {
 
     @Override
     public int doWork(long nowNs) {
-        int workCount = transport.doWork(nowNs) + log.doWork(nowNs) + engine.doWork(nowNs);
+        int workCount = transport.doWork(nowNs) + log.doWork(nowNs);
+        quarantine.pollTimer(nowNs);
+        if (quarantine.isStopped()) {
+            return 0;
+        }
+        workCount += engine.doWork(nowNs);
         feeds.publishChanges(engine.getSessions(), getCurrentAsOfNs());
         recordExchange.doWork(nowNs);
         archive.doWork(nowNs);
@@ -200,6 +214,7 @@ public final class LearnerNode implements Agent {
                 : "no reachable matcher has a leader";
         return Stream.of(
                         replica.isDisputed() ? "its reports differ from the leader's" : null,
+                        quarantine.findNote(),
                         log.getDamage(),
                         recordExchange.getWaitReason(),
                         archive.findNote(),

@@ -20,6 +20,13 @@ public final class Replica implements StateMachine {
         void onEntryApplied(long index, long term, DirectBuffer buffer, int offset, int length);
     }
 
+    /** Passes the entries to the engine, or blocks one. */
+    public interface EntryGate {
+        boolean applyEntry(long index, long term, long timestampNs, DirectBuffer buffer, int offset, int length);
+
+        default void onStateLoaded() {}
+    }
+
     private final Engine engine;
     private final Listener listener;
     private Role role = Role.RECOVERING;
@@ -27,6 +34,8 @@ public final class Replica implements StateMachine {
     private boolean isRestored;
     private boolean isEntryUnfinished;
     private boolean isDisputed;
+    private boolean isBlocked;
+    private EntryGate gate;
     private long term;
     private long lastEntryTerm;
     private long lastEntryIndex;
@@ -35,6 +44,27 @@ public final class Replica implements StateMachine {
     public Replica(Engine engine, Listener listener) {
         this.engine = engine;
         this.listener = listener;
+        gate = (index, _, timestampNs, buffer, offset, length) ->
+                engine.applyEntry(index, timestampNs, buffer, offset, length);
+    }
+
+    public void setEntryGate(EntryGate newGate) {
+        gate = newGate;
+    }
+
+    /** Returns whether the next entry must not be applied. Such a replica serves no client. */
+    public boolean isBlocked() {
+        return isBlocked;
+    }
+
+    public void setBlocked(boolean blocked) {
+        isBlocked = blocked;
+        updateState(term);
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return !isBlocked;
     }
 
     /** Returns the log's role, or RECOVERING while the engine's state is disputed or absent, as during a snapshot install. */
@@ -113,7 +143,7 @@ public final class Replica implements StateMachine {
         lastEntryIndex = index;
         lastEntryTerm = entryTerm;
         lastEntryTimeNs = timestampNs;
-        isEntryUnfinished = !engine.applyEntry(index, timestampNs, buffer, offset, length);
+        isEntryUnfinished = !gate.applyEntry(index, entryTerm, timestampNs, buffer, offset, length);
         if (isEntryUnfinished) {
             return false;
         }
@@ -156,6 +186,7 @@ public final class Replica implements StateMachine {
     public void loadSnapshot(List<FileExtent> snapshot, Consumer<SnapshotCheck> onLoaded) {
         setRestored(false);
         engine.loadSnapshot(snapshot, check -> {
+            gate.onStateLoaded();
             setRestored(check instanceof SnapshotCheck.Intact);
             onLoaded.accept(check);
         });
@@ -181,7 +212,7 @@ public final class Replica implements StateMachine {
     private void updateState(long newTerm) {
         NodeState previousState = state;
         long previousTerm = term;
-        state = isRestored && !isDisputed ? toNodeState(role) : NodeState.RECOVERING;
+        state = isRestored && !isDisputed && !isBlocked ? toNodeState(role) : NodeState.RECOVERING;
         term = newTerm;
         if (state != previousState || term != previousTerm) {
             listener.onStateChanged(previousState);

@@ -150,6 +150,7 @@ class ArchitectureTest {
                 "matcher: budget: replica",
                 "matcher: leader: replica",
                 "matcher: archive: replica",
+                "matcher: quarantine: replica",
                 "matcher: operator: archive channel replica"
             })
     void packageUsesOnlyLowerPackages(String module, String packageName, String allowedPackages) {

@@ -1,0 +1,86 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.QuarantineClient;
+import io.holdfast.control.operator.QuarantineProcedure;
+import io.holdfast.platform.Membership;
+import io.holdfast.protocol.FailedRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** {@code holdfast quarantine}. It can be repeated. */
+@Command(
+        name = "quarantine",
+        description = "Refuse the request that has stopped the matchers, halt its instrument, and let them resume.")
+public final class QuarantineCommand extends AdminCommand {
+    /** Each matcher must reach the entry, fail and restart, some only after another has. */
+    private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--entry",
+            required = true,
+            paramLabel = "INDEX",
+            description = "The log entry that `holdfast status` names.",
+            showDefaultValue = Visibility.NEVER)
+    private long entryIndex;
+
+    static Row createRow(FailedRequest request) {
+        return new Row()
+                .addValue("entry", request.entryIndex())
+                .addValue("session", request.session())
+                .addValue("cl_ord_id", request.clOrdId())
+                .addValue("symbol", request.symbol())
+                .addValue("cause", request.cause());
+    }
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        if (entryIndex < 1) {
+            throw new IllegalArgumentException("--entry is " + entryIndex + "; expected at least 1");
+        }
+        client.refuseReadOnlyRole("the quarantine");
+        FailedRequest marker = quarantineRequest(new QuarantineProcedure(
+                file.config(), new QuarantineClient(client, OperatorClient.STATUS_TIMEOUT), entryIndex));
+        Predicate<ClusterStatus> hasResumed = status -> status.findLeader()
+                .filter(node -> node.appliedIndex() >= entryIndex)
+                .isPresent();
+        // Each matcher that has stored the marker has dropped its note, so a majority with one means a further failure.
+        Predicate<ClusterStatus> hasFailedAgain =
+                status -> file.config().getMembership().isQuorum(Membership.toSet(status.listStoppedNodes()));
+        ClusterStatus status = Polling.pollUntil(client::queryMatchers, hasResumed.or(hasFailedAgain), RESUME_TIMEOUT);
+        output.printResult(
+                "Quarantined " + marker.describeRequest() + "."
+                        + (marker.symbol().isEmpty() ? "" : " Its instrument " + marker.symbol() + " is halted.")
+                        + (hasResumed.test(status)
+                                ? " The matchers have resumed."
+                                : " The matchers have not yet resumed: " + status.describeProblems()),
+                createRow(marker).addValue("resumed", hasResumed.test(status)));
+    }
+
+    private static FailedRequest quarantineRequest(QuarantineProcedure procedure) {
+        Instant deadline = Instant.now().plus(EVIDENCE_TIMEOUT);
+        while (true) {
+            try {
+                return procedure.quarantineRequest();
+            } catch (CommandException e) {
+                if (e.getExitCode() != CommandException.UNAVAILABLE
+                        || Instant.now().isAfter(deadline)) {
+                    throw e;
+                }
+                Polling.sleepFor(RETRY_DELAY);
+            }
+        }
+    }
+}

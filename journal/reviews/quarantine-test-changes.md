@@ -1,0 +1,7 @@
+# Test changes for quarantine
+
+| test | before | after | allowed by | commit |
+| --- | --- | --- | --- | --- |
+| `OrderChecker`, `HELD_CANCEL_LOST` | A held cancel of an open order must not be rejected. | The same, except in a session of which the run has quarantined a request. Only the seeds from 38,000,000,000 declare one. | INTERFACE.md: `quarantine` "refuses that one request"; DESIGN.md: "a retry must not stop the venue again" | Quarantine a request that stops every replica |
+| `RecordingChecker` | 103=2 at an open venue needs an instrument that the configuration halts. | A quarantined request's instrument counts as halted too. | INTERFACE.md: "halts its instrument" | The same |
+| `FaultSchedule` of the module `consensus` | The operator confirms each matcher that advises `confirm-disks` and has no old disk. | If any advises it, the operator confirms every recovering matcher without an old disk. In the seeds 1656 and 2568 of `LearnerLogTest`, one whose own gate was satisfied gave no advice, but the others still doubted its disk. | docs/commands.md: `confirm-disks` "states that no recovering matcher runs on a restored disk" | Confirm every recovering matcher in the Raft-level simulation |
