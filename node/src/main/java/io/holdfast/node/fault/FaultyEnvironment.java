@@ -7,6 +7,7 @@ import io.holdfast.platform.Disk;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Network;
 import io.holdfast.platform.Worker;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +27,11 @@ record FaultyEnvironment(Environment target, FaultyNetwork network, Supplier<Mac
     @Override
     public long getEpochNanos() {
         return target.getClock().getEpochNanos() + faults.get().clockOffsetNs();
+    }
+
+    @Override
+    public Optional<HostOrigin> findHostOrigin() {
+        return target.getClock().findHostOrigin();
     }
 
     @Override
