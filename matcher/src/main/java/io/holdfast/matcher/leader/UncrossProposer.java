@@ -19,7 +19,11 @@ final class UncrossProposer implements LeaderTask {
     private final LongSupplier agreedTimeNs;
     private final BooleanSupplier admitsOrders;
     private final Engine engine;
-    private final CommandWriter writer;
+
+    /** While one entry is applied, the next commits. */
+    private final CommandWriter[] writers = new CommandWriter[2];
+
+    private int writerIndex;
     private long nextProposalNs;
 
     UncrossProposer(
@@ -32,8 +36,10 @@ final class UncrossProposer implements LeaderTask {
         this.agreedTimeNs = agreedTimeNs;
         this.admitsOrders = admitsOrders;
         this.engine = engine;
-        writer = new CommandWriter(proposer);
-        new UncrossAuctionsEncoder().wrapAndApplyHeader(writer.buffer, 0, writer.header);
+        for (int index = 0; index < writers.length; index++) {
+            writers[index] = new CommandWriter(proposer);
+            new UncrossAuctionsEncoder().wrapAndApplyHeader(writers[index].buffer, 0, writers[index].header);
+        }
     }
 
     @Override
@@ -44,6 +50,7 @@ final class UncrossProposer implements LeaderTask {
     @Override
     public void pollTask(long nowNs) {
         long endTimeNs = engine.getVenue().getNextAuctionEndNs();
+        CommandWriter writer = writers[writerIndex];
         if (endTimeNs == AuctionTimes.NEVER || writer.isCommandInFlight() || !admitsOrders.getAsBoolean()) {
             return;
         }
@@ -55,6 +62,7 @@ final class UncrossProposer implements LeaderTask {
             environment.requestWakeUp(nextProposalNs);
         } else if (writer.submitFixedCommand(UncrossAuctionsEncoder.BLOCK_LENGTH)) {
             nextProposalNs = nowNs + MIN_INTERVAL_NS;
+            writerIndex = (writerIndex + 1) % writers.length;
         }
     }
 }
