@@ -18,6 +18,9 @@ final class DeclaredFaults {
     /** When a kill switch may have entered the log, on the brokers' clock. */
     final Map<String, Interval> killSwitchesByFirm = new HashMap<>();
 
+    /** On the brokers' clock. */
+    final Map<String, Long> firstOperatorCancelNsByFirm = new HashMap<>();
+
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
 
     final List<FailedRequest> quarantinedRequests = new ArrayList<>();

@@ -16,7 +16,10 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayCancelOrders(String firm, Interval interval) {
         Interval killSwitch = simulation.declaredFaults.killSwitchesByFirm.get(firm);
-        return (killSwitch != null && killSwitch.overlaps(interval)) || maySuspendFirm(firm, interval);
+        return (killSwitch != null && killSwitch.overlaps(interval))
+                || interval.endNs()
+                        >= simulation.declaredFaults.firstOperatorCancelNsByFirm.getOrDefault(firm, Long.MAX_VALUE)
+                || maySuspendFirm(firm, interval);
     }
 
     /** A suspension cancels orders, and ends connections with requests unread. It excuses no missing answer in a resend. */

@@ -13,7 +13,7 @@ final class MarketSchedule implements MarketFeature {
 
     /** Each feature has a generator of its own. Append a new one, which leaves the draws of the others as they are. */
     private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES =
-            List.of(MifidFeature::new, TradeCancelFeature::new);
+            List.of(MifidFeature::new, TradeCancelFeature::new, SupervisionFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 

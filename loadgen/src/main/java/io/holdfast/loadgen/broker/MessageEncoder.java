@@ -10,6 +10,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Clock;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.sbe.FixVersion;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
@@ -21,6 +22,7 @@ final class MessageEncoder {
     private static final int RESERVED_LENGTH = 4096;
 
     private static final char SCOPE_ONE_SYMBOL = '1';
+    private static final char ISIN_SOURCE = '4';
     private static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
 
     private final FixWriter writer = new FixWriter();
@@ -29,6 +31,7 @@ final class MessageEncoder {
     private final FieldSets fieldSets;
     private final UnsafeBuffer[] symbols;
     private final long[] tickSizes;
+    private final InstrumentIdentifiers[] identifiers;
     private final int heartbeatSeconds;
     private int batchLength;
     private long nowNs;
@@ -44,6 +47,9 @@ final class MessageEncoder {
         this.tickSizes = options.venue().instruments().stream()
                 .mapToLong(InstrumentDefinition::tickSize)
                 .toArray();
+        this.identifiers = options.venue().instruments().stream()
+                .map(InstrumentDefinition::identifiers)
+                .toArray(InstrumentIdentifiers[]::new);
         this.heartbeatSeconds = options.sessions().heartbeatSeconds();
     }
 
@@ -133,6 +139,7 @@ final class MessageEncoder {
         }
         UnsafeBuffer symbol = symbols[request.getSymbol()];
         writer.putBytes(Tags.SYMBOL, symbol, 0, symbol.capacity());
+        putIdentifiers(identifiers[request.getSymbol()]);
         if (request.getSide() != 0) {
             writer.putChar(Tags.SIDE, (char) request.getSide());
         }
@@ -146,6 +153,15 @@ final class MessageEncoder {
             case CANCEL -> writer.putLong(Tags.ORDER_QTY, request.getOrderQuantity());
             default -> putOrderTerms(request);
         }
+    }
+
+    /** Sends those that the instrument has, and that every request may carry. */
+    private void putIdentifiers(InstrumentIdentifiers instrument) {
+        if (!instrument.isin().isEmpty()) {
+            writer.putText(Tags.SECURITY_ID, instrument.isin());
+            writer.putChar(Tags.SECURITY_ID_SOURCE, ISIN_SOURCE);
+        }
+        writer.putText(Tags.SECURITY_EXCHANGE, instrument.mic());
     }
 
     private void putOrderTerms(Event request) {

@@ -23,6 +23,7 @@ import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
@@ -163,7 +164,11 @@ final class WarmUpCluster {
         String host = ClusterConfig.LOOPBACK_HOST;
         PasswordHash passwordHash = PasswordHash.hashPassword(SECRET.text(), simulator.getRandom());
         List<InstrumentDefinition> instruments = IntStream.range(0, SYMBOL_COUNT)
-                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, TICK_SIZE, 1))
+                .mapToObj(index -> new InstrumentDefinition("SYMBOL" + index, TICK_SIZE, 1)
+                        .withIdentifiers(
+                                index == SYMBOL_COUNT - 1
+                                        ? new InstrumentIdentifiers("XS0000000009", "EUR", "XXXX")
+                                        : InstrumentIdentifiers.NONE))
                 .toList();
         ClusterConfig venue = new ClusterConfig(
                 "warm-up",
