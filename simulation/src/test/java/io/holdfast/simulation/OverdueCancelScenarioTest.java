@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.sbe.InstrumentPhase;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SetInstrumentPhaseEncoder;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.function.IntConsumer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,12 +73,55 @@ class OverdueCancelScenarioTest {
         assertNoSellTrades();
     }
 
+    /** The auction's end passes in the outage, and the cancel arrives long after the matchers are back. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void appliesAHeldCancelBeforeAnUncross(boolean areMatchersPaused, boolean isGatewayKilled) {
+        venue = new SessionVenue(SessionVenue.Policy.NONE, seed, ClusterPlan.WITHOUT_ISOLATION);
+        SetInstrumentPhaseEncoder command = new SetInstrumentPhaseEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .phase(InstrumentPhase.AUCTION)
+                .durationNs(2000 * MILLISECOND_NS)
+                .symbols("")
+                .reason("");
+        SimulatedOperator.commitCommand(
+                venue.simulator,
+                venue.cluster.findLeader().orElseThrow(),
+                new UnsafeBuffer(command.buffer(), 0, command.limit()));
+        venue.getSeller().logOn(true);
+        venue.runForMs(100);
+        venue.getSeller().sendMessage("D", "11=S|55=SYM0|54=2|38=10|40=2|44=4");
+        venue.broker.sendMessage("D", "11=Y|55=SYM0|54=1|38=3|40=2|44=4");
+        venue.runForMs(100);
+        stopMatchers(areMatchersPaused);
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.waitForMessage("150=6");
+        if (isGatewayKilled) {
+            stopPrimary();
+        }
+        venue.runForMs(4000);
+
+        venue.cluster.repairAll();
+        venue.cluster.matchers.forEach(matcher -> venue.simulator
+                .getNetwork()
+                .setLinkConditions(venue.primary, matcher.node, LinkConditions.IDEAL.withDelayNs(20 * MILLISECOND_NS)));
+        venue.runForMs(5000);
+
+        assertThat(venue.getSeller().listMessages("150=F"))
+                .singleElement()
+                .asString()
+                .contains("|32=3|", "|31=4|");
+    }
+
     private void startOutage(SessionVenue.Policy policy, boolean areMatchersPaused) {
         venue = new SessionVenue(policy, seed, ClusterPlan.WITHOUT_ISOLATION);
         venue.getSeller().logOn(true);
         venue.runForMs(100);
-        for (MatcherMember matcher : venue.cluster.matchers) {
+        stopMatchers(areMatchersPaused);
+    }
 
+    private void stopMatchers(boolean areMatchersPaused) {
+        for (MatcherMember matcher : venue.cluster.matchers) {
             if (areMatchersPaused) {
                 matcher.node.pause();
             } else {
