@@ -13,3 +13,9 @@ Model-made, by a reviewer who wrote none of the changes.
 | --- | --- |
 | `ControlFilesTest.invalidBandIsNamed` | Allowed, and no wider than its reason: a band without a reference price is still an error. |
 | `FixPortTest.invalidRequestsAreRejected` | Allowed by issue 39, which asks for the indicative price. An unsupported type is still checked for 281=8. |
+
+## Cancels and identifiers
+
+| test | before | after | what allows it | commit |
+| --- | --- | --- | --- | --- |
+| `InstrumentIdentifiersTest` | A cancel with the right symbol and another ISIN was refused. | It is accepted. A replace, and a cancel by ISIN alone, are still refused. | "No control refuses a cancel": an order stayed live after its instrument's ISIN had changed. | Cancel an order by the ISIN that it was entered with |

@@ -68,6 +68,9 @@ final class OrderCommands {
 
     void handleAmendment(Request request) {
         int order = resolver.findAmendedOrder(request);
+        if (request.hasAmbiguousIsin && order != 0) {
+            state.instruments.resolveAmbiguousIsin(request, orders.getInstrumentIndex(order));
+        }
         Reason reason = validator.validateAmendment(request, order);
         if (reason != Reason.NONE && state.rules.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);

@@ -61,7 +61,11 @@ class InstrumentIdentifiersTest {
             broker.expectResponse(formatBuy("I", ISIN), "150=8|103=1");
             broker.expectResponse(formatBuy("J", "|55=[N/A]|15=EUR" + ISIN), "150=0|55=EQNRE");
             broker.expectResponse(formatBuy("K", "|48=DE0007164600|22=4"), "150=0|55=DE0007164600");
-            broker.expectResponse(Orders.formatCancel("L", "J", "EQNRE") + "|48=DE0007164600|22=4", "35=9|39=0");
+            broker.expectResponse(
+                    Orders.formatReplace("L", "J", "EQNRE", 2, "10") + "|48=DE0007164600|22=4", "35=9|39=0");
+            broker.expectResponse(Orders.formatCancel("N", "J", "[N/A]") + "|48=DE0007164600|22=4", "35=9|39=0");
+            broker.expectResponse(Orders.formatCancel("O", "J", "[N/A]") + ISIN, "150=4|55=EQNRE");
+            broker.expectResponse(Orders.formatCancel("P", "B", "EQNR") + "|48=DE0007164600|22=4", "150=4");
             broker.expectResponse(Orders.formatMassCancel("M", "530=1|48=DE0007164600|22=4"), "35=r|531=1");
             broker.expectMessage("150=4|11=K");
             broker.expectResponse(Orders.formatStatus("A", "EQNR"), "39=0");

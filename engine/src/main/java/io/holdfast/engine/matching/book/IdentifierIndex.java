@@ -7,6 +7,7 @@ import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.sbe.RequestType;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
@@ -59,22 +60,48 @@ final class IdentifierIndex {
         }
     }
 
-    /** Selects the instrument of a request without a symbol, or deselects one that its identifiers contradict. */
+    /**
+     * Selects the instrument of a request without a symbol, or deselects one that its identifiers contradict. A cancel with the right
+     * symbol must work even if the identifiers have changed since its order's entry.
+     */
     void applyIdentifiers(Request request) {
         Instrument instrument = request.instrument;
         if (instrument == null) {
             int index = request.symbol.equals(NO_SYMBOL) ? findOnlyIndex(request.identifiers) : 0;
+            request.hasAmbiguousIsin = index < 0;
             if (index > 0) {
-                request.instrument = symbols.getInstrument(index);
-                request.symbol.copyText(request.instrument.symbol());
+                selectInstrument(request, index);
             }
             return;
         }
-        IdentifierCodes codes = Objects.requireNonNull(codesByIndex.get(instrument.index()));
-        if (codes.contradicts(request.identifiers) || (!codes.hasIsin() && findOnlyIndex(request.identifiers) != 0)) {
+        IdentifierCodes codes = getCodes(instrument.index());
+        if (request.type != RequestType.CANCEL
+                && (codes.contradicts(request.identifiers)
+                        || (!codes.hasIsin() && findOnlyIndex(request.identifiers) != 0))) {
             request.instrument = null;
             request.hasInstrumentMismatch = true;
         }
+    }
+
+    void selectIfMatching(Request request, int index) {
+        if (matchesIsin(index, request.identifiers)) {
+            selectInstrument(request, index);
+        }
+    }
+
+    private void selectInstrument(Request request, int index) {
+        Instrument instrument = symbols.getInstrument(index);
+        request.instrument = instrument;
+        request.symbol.copyText(instrument.symbol());
+    }
+
+    private boolean matchesIsin(int index, IdentifierCodes requested) {
+        IdentifierCodes codes = getCodes(index);
+        return codes.hasIsin() && codes.hasSameIsin(requested) && !codes.contradicts(requested);
+    }
+
+    private IdentifierCodes getCodes(int index) {
+        return Objects.requireNonNull(codesByIndex.get(index));
     }
 
     /** Returns the instrument with the ISIN of {@code requested} that it does not contradict, 0 for none, or -1 for several. */
@@ -83,11 +110,7 @@ final class IdentifierIndex {
         int result = 0;
         for (int position = 0; candidates != null && position < candidates.size(); position++) {
             int index = candidates.getInt(position);
-            IdentifierCodes codes = Objects.requireNonNull(codesByIndex.get(index));
-            if (codes.hasIsin()
-                    && codes.hasSameIsin(requested)
-                    && !codes.contradicts(requested)
-                    && !symbols.isSuperseded(index)) {
+            if (matchesIsin(index, requested) && !symbols.isSuperseded(index)) {
                 result = result == 0 ? index : -1;
             }
         }

@@ -110,6 +110,13 @@ public final class Instruments {
         }
     }
 
+    /** Lets the instrument of the order that a request names decide among those that fit its ISIN. */
+    public void resolveAmbiguousIsin(Request request, int orderInstrumentIndex) {
+        if (orderInstrumentIndex != 0) {
+            identifierIndex.selectIfMatching(request, orderInstrumentIndex);
+        }
+    }
+
     public @Nullable Instrument findInstrument(DefineInstrumentDecoder definition) {
         return findInstrument(decodeSymbol(definition));
     }

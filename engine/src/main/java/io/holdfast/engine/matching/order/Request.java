@@ -83,6 +83,9 @@ public final class Request {
     /** {@link #instrument} is null because the request's {@link #identifiers} contradict its symbol. */
     public boolean hasInstrumentMismatch;
 
+    /** {@link #instrument} is null because the request has no symbol, and several instruments fit its {@link #identifiers}. */
+    public boolean hasAmbiguousIsin;
+
     /** Valid after {@link #tryTakeIdentifiers} has returned true. */
     public final IdentifierCodes identifiers = new IdentifierCodes();
 
@@ -128,6 +131,7 @@ public final class Request {
         decodeFixedFields(bytes, block);
         isTruncated = false;
         hasInstrumentMismatch = false;
+        hasAmbiguousIsin = false;
         int next = findBlockEnd(bytes, offset);
         next = decodeText(clOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
         next = decodeText(origClOrdId, bytes, next, Messages.MAX_CL_ORD_ID_LENGTH);
