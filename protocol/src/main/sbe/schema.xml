@@ -126,6 +126,7 @@
       <validValue name="IMMEDIATE_ORDER_IN_AUCTION" sinceVersion="5">50</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
+      <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
       <validValue name="QUARANTINED" sinceVersion="5">80</validValue>
     </enum>
@@ -470,6 +471,10 @@
     <field name="mic" id="16" type="Mic" sinceVersion="5"/>
     <field name="auctionKind" id="17" type="AuctionKind" sinceVersion="5" description="Only in a listing"/>
     <field name="auctionEndTimeNs" id="18" type="int64" sinceVersion="5" description="Only in a listing of an auction: see AuctionTimes.java"/>
+    <field name="staticBandBasisPoints" id="453" type="int32" sinceVersion="5"
+           description="A trade further from the static reference price starts a volatility auction. 0 for no such band"/>
+    <field name="volatilityAuctionS" id="454" type="int32" sinceVersion="5"/>
+    <field name="staticReferencePrice" id="455" type="int64" sinceVersion="5" description="Only in a listing"/>
     <data name="symbol" id="8" type="Text"/>
   </sbe:message>
 
@@ -567,10 +572,11 @@
     <data name="firm" id="2" type="Text"/>
   </sbe:message>
 
-  <!-- A row of a change set that replaces the opening hours. TradingCalendar.java lays out both fields. -->
+  <!-- A row of a change set that replaces the opening hours. TradingCalendar.java lays out its fields. -->
   <sbe:message name="DefineCalendar" id="51" sinceVersion="3">
     <data name="periods" id="1" type="Payload"/>
     <data name="utcOffsets" id="2" type="Payload"/>
+    <data name="auctions" id="453" type="Payload" sinceVersion="5"/>
   </sbe:message>
 
   <!-- The kill switch: refuses a firm's new orders and cancels its open ones, or accepts its orders again. -->
@@ -1628,6 +1634,11 @@
     <field name="cursor" id="2" type="int64" description="A position in the report store, or 0 to start"/>
     <field name="firstTradeId" id="3" type="int64" description="The listing starts at most 4 MiB of the store before this trade"/>
     <field name="endPosition" id="4" type="int64" description="That of the first page's OpenDay, or 0 to start"/>
+  </sbe:message>
+
+  <!-- A command of the leader, at a time that it has drawn: the calendar's auction with this scheduled end ends now. -->
+  <sbe:message name="EndScheduledAuction" id="456" sinceVersion="5">
+    <field name="scheduledEndNs" id="1" type="int64"/>
   </sbe:message>
 
   <sbe:message name="OpenDay" id="455" sinceVersion="5">

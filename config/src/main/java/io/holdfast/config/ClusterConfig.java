@@ -8,6 +8,7 @@ import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.ClusterCredentials;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
+import io.holdfast.protocol.TradingCalendar;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -163,6 +164,10 @@ public record ClusterConfig(
 
     /** Returns the lowest cluster version that keeps every column of the definitions. */
     public int getRequiredVersion() {
+        TradingCalendar calendar = controls.calendar();
+        if (calendar != null && !calendar.auctions().isEmpty()) {
+            return ClusterVersion.V5;
+        }
         boolean hasVersion5Session =
                 sessions.stream().anyMatch(session -> session.mifidFields() || session.tradesOnly());
         return instruments.stream()

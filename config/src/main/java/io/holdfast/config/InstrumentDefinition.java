@@ -59,7 +59,11 @@ public record InstrumentDefinition(
                 decoder.maxPrice(),
                 decoder.maxQuantity(),
                 decoder.halted() == Flag.TRUE,
-                new PriceBand(Math.max(0, decoder.bandBasisPoints()), Math.max(0, decoder.referencePrice())),
+                new PriceBand(
+                        Math.max(0, decoder.bandBasisPoints()),
+                        Math.max(0, decoder.referencePrice()),
+                        Math.max(0, decoder.staticBandBasisPoints()),
+                        Math.max(0, decoder.volatilityAuctionS())),
                 InstrumentIdentifiers.decodeFields(decoder));
     }
 
@@ -96,6 +100,9 @@ public record InstrumentDefinition(
                 .referencePrice(band.referencePrice())
                 .resetsReferencePrice(resetsReferencePrice)
                 .activeReferencePrice(0)
+                .staticBandBasisPoints(band.staticBasisPoints())
+                .volatilityAuctionS(band.volatilityAuctionSeconds())
+                .staticReferencePrice(0)
                 .isReferencePriceCarriedOver(Flag.FALSE)
                 .auctionKind(AuctionKind.NONE)
                 .auctionEndTimeNs(0)
@@ -127,7 +134,7 @@ public record InstrumentDefinition(
     /** Returns the lowest cluster version that keeps every column. */
     public int getRequiredVersion() {
         boolean hasReferencePriceOnly = band.basisPoints() == 0 && band.referencePrice() != 0;
-        return hasReferencePriceOnly || !identifiers.equals(InstrumentIdentifiers.NONE)
+        return hasReferencePriceOnly || band.staticBasisPoints() != 0 || !identifiers.equals(InstrumentIdentifiers.NONE)
                 ? ClusterVersion.V5
                 : ClusterVersion.MIN_SERVED;
     }

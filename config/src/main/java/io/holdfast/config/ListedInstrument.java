@@ -19,6 +19,7 @@ public record ListedInstrument(
         InstrumentDefinition definition,
         OptionalLong activeReferencePrice,
         boolean isReferencePriceCarriedOver,
+        long staticReferencePrice,
         AuctionKind auctionKind,
         long auctionEndTimeNs) {
 
@@ -31,6 +32,7 @@ public record ListedInstrument(
                 InstrumentDefinition.decodeMessage(buffer, offset),
                 activePrice > 0 ? OptionalLong.of(activePrice) : OptionalLong.empty(),
                 decoder.isReferencePriceCarriedOver() == Flag.TRUE,
+                Math.max(0, decoder.staticReferencePrice()),
                 decoder.auctionKind() == AuctionKind.NULL_VAL ? AuctionKind.NONE : decoder.auctionKind(),
                 decoder.auctionEndTimeNs());
     }

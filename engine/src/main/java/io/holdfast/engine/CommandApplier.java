@@ -19,6 +19,7 @@ import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.EndScheduledAuctionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.IndicateAuctionsDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -68,6 +69,14 @@ final class CommandApplier {
         this.definitions = new DefinitionApplier(state, listener);
         this.changeSets = new ChangeSetApplier(state, budget, definitions);
         this.supervision = new SupervisionApplier(state, budget, effect);
+    }
+
+    /** Precedes {@link #startEntry}, so that the venue opens into its auction. Returns false if it must be called again. */
+    boolean startScheduledAuction(long timestampNs) {
+        if (!state.matching.getAuctionSchedule().isInPass()) {
+            state.matching.getAuctionSchedule().advanceTime(timestampNs);
+        }
+        return supervision.runSchedulePass();
     }
 
     /** Applies what the time of an entry causes, before its commands. */
@@ -125,6 +134,16 @@ final class CommandApplier {
                 advanceArchive(new AdvanceArchiveDecoder().wrapAndApplyHeader(buffer, offset, header), timestampNs);
             case VerifyChecksumDecoder.TEMPLATE_ID ->
                 verifyChecksum(new VerifyChecksumDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case EndScheduledAuctionDecoder.TEMPLATE_ID -> {
+                state.matching
+                        .getAuctionSchedule()
+                        .endAuction(
+                                new EndScheduledAuctionDecoder()
+                                        .wrapAndApplyHeader(buffer, offset, header)
+                                        .scheduledEndNs(),
+                                timestampNs);
+                return supervision.runSchedulePass();
+            }
             case UncrossAuctionsDecoder.TEMPLATE_ID -> {
                 return supervision.uncrossAuctions(timestampNs);
             }

@@ -39,6 +39,7 @@ final class EntryApplier {
     private final IntConsumer freeRemovedRegions;
     private int appliedLength;
     private boolean isEntryStarted;
+    private boolean isTimeApplied;
 
     EntryApplier(
             EngineState state, Pipeline pipeline, StepBudget budget, EngineListener listener, EngineConfig config) {
@@ -81,8 +82,14 @@ final class EntryApplier {
         budget.startStep();
         if (!isEntryStarted) {
             feedSessions.startEntry(timestampNs);
-            commands.startEntry(timestampNs, buffer, offset, length);
             isEntryStarted = true;
+        }
+        if (!isTimeApplied) {
+            if (length > 0 && !commands.startScheduledAuction(timestampNs)) {
+                return false;
+            }
+            commands.startEntry(timestampNs, buffer, offset, length);
+            isTimeApplied = true;
         }
         while (appliedLength < length) {
             if (budget.isExhausted()) {
@@ -108,6 +115,7 @@ final class EntryApplier {
         }
         appliedLength = 0;
         isEntryStarted = false;
+        isTimeApplied = false;
         pipeline.finishEntry();
         feedSessions.finishEntry();
         venue.setAppliedIndex(index);

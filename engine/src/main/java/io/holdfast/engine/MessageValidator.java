@@ -21,6 +21,7 @@ import io.holdfast.protocol.sbe.DefineFirmDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefineVenueDecoder;
+import io.holdfast.protocol.sbe.EndScheduledAuctionDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.InboundTimeDecoder;
@@ -97,6 +98,7 @@ public final class MessageValidator {
                 TickDecoder.class,
                 ClockStepDecoder.class,
                 UncrossAuctionsDecoder.class,
+                EndScheduledAuctionDecoder.class,
                 IndicateAuctionsDecoder.class,
                 RefuseStatusJobsDecoder.class,
                 ConfirmSuspensionDecoder.class,

@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.AuctionSchedule;
 import io.holdfast.engine.matching.Auctions;
 import io.holdfast.engine.matching.OperatorCancel;
 import io.holdfast.engine.matching.OrderFilter;
@@ -127,6 +128,19 @@ final class SupervisionApplier {
     /** Returns false if the command is unfinished and must be passed again. */
     boolean indicateAuctions(IndicateAuctionsDecoder command) {
         return runAuctionSteps(() -> auctions.runIndicationStep(command.firstIndex(), command.indexCount()));
+    }
+
+    /** Returns false if the pass of the {@link AuctionSchedule} is unfinished. */
+    boolean runSchedulePass() {
+        AuctionSchedule schedule = state.matching.getAuctionSchedule();
+        while (schedule.isInPass()) {
+            schedule.runPassStep();
+            budget.chargeOperations(OPERATIONS_PER_INSTRUMENT);
+            if (budget.isExhausted()) {
+                break;
+            }
+        }
+        return !schedule.isInPass();
     }
 
     private boolean runAuctionSteps(BooleanSupplier runStep) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the venue's settings, instruments, background work and counters. See {@link Engine} for the rules of all queries. */
 public final class VenueQueries {
@@ -62,9 +63,16 @@ public final class VenueQueries {
                 + encoder.firm(state.directory.getFirmName(index)).encodedLength();
     }
 
-    /** Returns the time from which an entry may open or close the venue. */
+    /** Returns the time from which an entry may open or close the venue, or start a scheduled auction. */
     public long getNextHoursChangeNs() {
-        return getState().matching.getControls().getNextChangeNs();
+        return Math.min(
+                getState().matching.getControls().getNextChangeNs(),
+                getState().matching.getAuctionSchedule().getNextStartNs());
+    }
+
+    /** See {@link io.holdfast.engine.matching.AuctionSchedule#findAuctionAwaitingEnd}. */
+    public TradingCalendar.@Nullable AuctionWindow findAuctionAwaitingEnd() {
+        return getState().matching.getAuctionSchedule().findAuctionAwaitingEnd();
     }
 
     /** Tells whether an instrument is in an auction that is not halted. */

@@ -57,7 +57,8 @@ public final class InstrumentsCommand {
                 .addValue("configured_reference_price", columns.get("reference_price"))
                 .addValue("isin", columns.get("isin"))
                 .addValue("currency", columns.get("currency"))
-                .addValue("mic", columns.get("mic"));
+                .addValue("mic", columns.get("mic"))
+                .addValue("static_band_percent", columns.get("static_band_percent"));
     }
 
     @Command(name = "list", description = "Print the committed instruments.")
@@ -75,6 +76,11 @@ public final class InstrumentsCommand {
             boolean hasEnd = hasAuction && endTimeNs != AuctionTimes.NEVER && endTimeNs != AuctionTimes.IMMEDIATELY;
             String phase = hasAuction ? "auction" : "continuous";
             return createRow(listed.definition(), listed.activeReferencePrice())
+                    .addValue(
+                            "static_reference_price",
+                            listed.staticReferencePrice() == 0
+                                    ? null
+                                    : InstrumentsFile.formatPrice(listed.staticReferencePrice()))
                     .addValue("phase", listed.definition().halted() ? "halted" : phase)
                     .addValue(
                             "auction", hasAuction ? listed.auctionKind().name().toLowerCase(Locale.ROOT) : null)

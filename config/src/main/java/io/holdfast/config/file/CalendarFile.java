@@ -3,6 +3,7 @@ package io.holdfast.config.file;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.TradingDay;
 import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.TradingCalendar.Auction;
 import io.holdfast.protocol.TradingCalendar.Period;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
@@ -29,15 +30,22 @@ public final class CalendarFile {
 
     private static final String CLOSED = "closed";
     private static final String END_OF_DAY = "24:00";
+
+    /** The uncross needs this long before the day orders expire. */
+    private static final int MIN_SECONDS_UNTIL_CLOSE = 5;
+
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("H:mm[:ss]", Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
-    private static final CsvFormat FORMAT =
-            new CsvFormat(List.of("days", "hours"), List.of("description"), TextFiles.Access.EVERYONE);
+    private static final CsvFormat FORMAT = new CsvFormat(
+            List.of("days", "hours"),
+            List.of("auctions", "random_end_seconds", "description"),
+            TextFiles.Access.EVERYONE);
 
     private CalendarFile() {}
 
     public static TradingCalendar readCalendar(Path file, TradingDay tradingDay) {
         List<Period> periods = new ArrayList<>();
+        List<Auction> auctions = new ArrayList<>();
         Map<Integer, Integer> lineNumbersByDay = new HashMap<>();
         for (Fields row : FORMAT.readRows(file, Function.identity())) {
             List<Integer> days = row.parseValue(
@@ -51,28 +59,70 @@ public final class CalendarFile {
                     throw row.createError(
                             "days", "the days overlap those of line " + firstLineNumber + " on " + formatDay(day));
                 }
-                periods.addAll(readPeriods(row, day, tradingDay));
+                List<Period> dayPeriods = readPeriods(row, day, tradingDay);
+                periods.addAll(dayPeriods);
+                auctions.addAll(readAuctions(row, dayPeriods, tradingDay));
             }
-            if (periods.size() > TradingCalendar.MAX_PERIOD_COUNT) {
+            if (periods.size() + auctions.size() > TradingCalendar.MAX_PERIOD_COUNT) {
                 throw row.createError(
                         "days",
                         "the calendar exceeds " + TradingCalendar.MAX_PERIOD_COUNT
-                                + " periods and closed days; delete the dates that have passed");
+                                + " periods, auctions and closed days; delete the dates that have passed");
             }
         }
         if (periods.isEmpty()) {
             throw new ConfigException(file, 1, "has no row, so the venue would never open");
         }
         periods.sort(Comparator.comparingInt(Period::day).thenComparingInt(Period::openSecond));
-        return new TradingCalendar(periods, tradingDay.listUtcOffsets());
+        auctions.sort(Comparator.comparingInt(Auction::day).thenComparingInt(Auction::startSecond));
+        return new TradingCalendar(periods, tradingDay.listUtcOffsets(), auctions);
     }
 
-    /** Returns the hours of each weekday and date that has a row. */
+    /** Returns the hours and auctions of each weekday and date that has a row. */
     public static Map<String, String> describeDays(TradingCalendar calendar) {
-        return calendar.periods().stream()
+        Map<String, String> days = calendar.periods().stream()
                 .collect(Collectors.groupingBy(
                         period -> formatDay(period.day()),
                         Collectors.mapping(CalendarFile::formatHours, Collectors.joining(" "))));
+        for (Auction auction : calendar.auctions()) {
+            String text = " auction " + formatSecond(auction.startSecond()) + "-" + formatSecond(auction.endSecond())
+                    + (auction.randomSeconds() == 0 ? "" : " random " + auction.randomSeconds() + " s");
+            days.merge(formatDay(auction.day()), text, String::concat);
+        }
+        return days;
+    }
+
+    private static List<Auction> readAuctions(Fields row, List<Period> periods, TradingDay tradingDay) {
+        if (!row.hasValue("auctions")) {
+            return List.of();
+        }
+        int day = periods.getFirst().day();
+        int randomSeconds = (int) row.getLong("random_end_seconds", 0, TradingCalendar.MAX_RANDOM_SECONDS, 0);
+        List<Auction> auctions = new ArrayList<>();
+        for (Period window :
+                row.parseValue("auctions", text -> parseHours(text, day), "periods such as 07:50-08:00 16:30-16:35")) {
+            int secondsUntilClose = Math.floorMod(
+                    tradingDay.closeTime().toSecondOfDay() - window.closeSecond(), TradingCalendar.SECONDS_PER_DAY);
+            String problem = null;
+            if (periods.stream()
+                    .noneMatch(period -> period.openSecond() <= window.openSecond()
+                            && window.closeSecond() <= period.closeSecond())) {
+                problem = "is not within one period of the hours";
+            } else if (!auctions.isEmpty()
+                    && window.openSecond() <= auctions.getLast().endSecond()) {
+                problem = "does not start after the previous one has ended";
+            } else if (window.closeSecond() - window.openSecond() <= randomSeconds) {
+                problem = "is not longer than random_end_seconds";
+            } else if (secondsUntilClose < MIN_SECONDS_UNTIL_CLOSE) {
+                problem = "ends less than " + MIN_SECONDS_UNTIL_CLOSE + " s before close_time " + tradingDay.closeTime()
+                        + ", at which day orders expire";
+            }
+            if (problem != null) {
+                throw row.createError("auctions", "the auction " + formatHours(window) + " " + problem);
+            }
+            auctions.add(new Auction(day, window.openSecond(), window.closeSecond(), randomSeconds));
+        }
+        return auctions;
     }
 
     private static List<Period> readPeriods(Fields row, int day, TradingDay tradingDay) {

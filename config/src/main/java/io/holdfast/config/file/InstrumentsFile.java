@@ -28,6 +28,9 @@ public final class InstrumentsFile {
     /** TOTAL can be a real symbol, so a spreadsheet's total row is recognized by its label and its sum together. */
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
 
+    private static final int DEFAULT_VOLATILITY_AUCTION_SECONDS = 120;
+    private static final int MAX_VOLATILITY_AUCTION_SECONDS = 3600;
+
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("symbol", "tick_size", "lot_size"),
             List.of(
@@ -37,6 +40,8 @@ public final class InstrumentsFile {
                     "halted",
                     "band_percent",
                     "reference_price",
+                    "static_band_percent",
+                    "volatility_auction_seconds",
                     "isin",
                     "currency",
                     "mic"),
@@ -96,12 +101,15 @@ public final class InstrumentsFile {
         CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
         CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
         CsvFormat.putOptional(row, "halted", instrument.halted(), false);
-        if (instrument.band().basisPoints() != 0) {
-            row.put(
-                    "band_percent",
-                    BigDecimal.valueOf(instrument.band().basisPoints(), 2)
-                            .stripTrailingZeros()
-                            .toPlainString());
+        CsvFormat.putOptional(
+                row, "band_percent", formatPercent(instrument.band().basisPoints()), "0");
+        if (instrument.band().staticBasisPoints() != 0) {
+            row.put("static_band_percent", formatPercent(instrument.band().staticBasisPoints()));
+            CsvFormat.putOptional(
+                    row,
+                    "volatility_auction_seconds",
+                    instrument.band().volatilityAuctionSeconds(),
+                    DEFAULT_VOLATILITY_AUCTION_SECONDS);
         }
         CsvFormat.putOptional(
                 row, "reference_price", formatPrice(instrument.band().referencePrice()), "0");
@@ -154,20 +162,33 @@ public final class InstrumentsFile {
     }
 
     private static PriceBand parseBand(Fields row, long minPrice, long maxPrice) {
-        if (!row.hasValue("band_percent") && !row.hasValue("reference_price")) {
+        int basisPoints = getBasisPoints(row, "band_percent");
+        int staticBasisPoints = getBasisPoints(row, "static_band_percent");
+        if (basisPoints == 0 && staticBasisPoints == 0 && !row.hasValue("reference_price")) {
             return PriceBand.NONE;
-        }
-        long basisPoints = row.hasValue("band_percent")
-                ? getPositiveDecimal(row, "band_percent", BASIS_POINTS_PER_PERCENT, BAND_EXPECTATION)
-                : 0;
-        if (basisPoints > Messages.MAX_BAND_BASIS_POINTS) {
-            throw row.createValueError("band_percent", BAND_EXPECTATION);
         }
         long referencePrice = getPrice(row, "reference_price");
         if (referencePrice < minPrice || referencePrice > maxPrice) {
             throw row.createValueError("reference_price", "a price from min_price to max_price");
         }
-        return new PriceBand((int) basisPoints, referencePrice);
+        int auctionSeconds = (int) row.getLong(
+                "volatility_auction_seconds", 1, MAX_VOLATILITY_AUCTION_SECONDS, DEFAULT_VOLATILITY_AUCTION_SECONDS);
+        return new PriceBand(
+                basisPoints, referencePrice, staticBasisPoints, staticBasisPoints == 0 ? 0 : auctionSeconds);
+    }
+
+    /** Returns 0 for an empty column. */
+    private static int getBasisPoints(Fields row, String column) {
+        long basisPoints =
+                row.hasValue(column) ? getPositiveDecimal(row, column, BASIS_POINTS_PER_PERCENT, BAND_EXPECTATION) : 0;
+        if (basisPoints > Messages.MAX_BAND_BASIS_POINTS) {
+            throw row.createValueError(column, BAND_EXPECTATION);
+        }
+        return (int) basisPoints;
+    }
+
+    private static String formatPercent(int basisPoints) {
+        return BigDecimal.valueOf(basisPoints, 2).stripTrailingZeros().toPlainString();
     }
 
     private static long getPrice(Fields row, String column) {

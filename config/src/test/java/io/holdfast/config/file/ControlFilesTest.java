@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -77,6 +78,35 @@ class ControlFilesTest {
                         readCalendar(
                                 "\uFEFFHours,DAYS\r\nCLOSED,2027-03-29\r\n\r\n12:30 - 16:30  8:00-12:00:00, monday - FRI\r\nclosed,2027-03-26\r\n8:00-12:00,2027-12-24"))
                 .isEqualTo(readCalendar(CALENDAR));
+    }
+
+    @Test
+    void auctionsFollowTheDatesRowAndSurviveTheLog() throws IOException {
+        TradingCalendar calendar = readCalendar(
+                "days,hours,auctions,random_end_seconds\nMon-Fri,07:50-16:35,16:30-16:35 07:50-08:00,30\n2027-01-05,08:00-12:00,,");
+        UnsafeBuffer row = new UnsafeBuffer(new byte[Messages.MAX_ROW_LENGTH]);
+        calendar.encodeCommand(row, 0);
+
+        TradingCalendar.AuctionWindow window = calendar.findAuction(toNanos(Instant.parse("2027-01-04T20:00:00Z")))
+                .orElseThrow();
+
+        assertThat(TradingCalendar.decodeMessage(row, 0)).isEqualTo(calendar);
+        assertThat(Instant.EPOCH.plusNanos(window.startNs()).toString()).startsWith("2027-01-06T");
+        assertThat(Duration.ofNanos(window.earliestEndNs() - window.startNs())).hasSeconds(570);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "07:00-08:10, 0, is not within one period",
+        "08:00-08:10 08:10-08:20, 0, does not start after",
+        "08:00-08:01, 60, is not longer than",
+        "17:20-17:30, 0, ends less than 5 s before close_time"
+    })
+    void invalidAuctionIsNamed(String auctions, int randomSeconds, String cause) {
+        assertThatThrownBy(() -> readCalendar(
+                        "days,hours,auctions,random_end_seconds\nMon,08:00-17:30," + auctions + "," + randomSeconds))
+                .hasMessageStartingWith(file + ":2: the auction")
+                .hasMessageContaining(cause);
     }
 
     @Test

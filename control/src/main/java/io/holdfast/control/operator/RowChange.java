@@ -71,9 +71,9 @@ public record RowChange(
 
     static RowChange ofReferencePriceReset(ListedInstrument committed, InstrumentDefinition instrument) {
         InstrumentDefinition definition = committed.definition();
-        PriceBand activeBand = new PriceBand(
-                definition.band().basisPoints(),
-                committed.activeReferencePrice().orElseThrow());
+        PriceBand activeBand = definition
+                .band()
+                .withReferencePrice(committed.activeReferencePrice().orElseThrow());
         return new RowChange(
                 Kind.INSTRUMENT,
                 instrument.symbol(),

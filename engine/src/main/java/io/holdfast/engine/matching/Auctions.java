@@ -135,6 +135,7 @@ public final class Auctions {
         commandVisitCount += visitCount;
         instrumentVisitCount += visitCount;
         if (uncrosser.isFinished()) {
+            recordResult(currentIndex);
             changePhase(currentIndex, /* isHalted= */ false, AuctionKind.NONE, 0);
             currentIndex = 0;
         } else if (instrumentVisitCount >= maxVisitsPerInstrument && uncrosser.canPause()) {
@@ -183,6 +184,16 @@ public final class Auctions {
         }
         isPricingIndication = !indicationPricer.runStep(Uncrosser.VISITS_PER_STEP);
         return !isPricingIndication;
+    }
+
+    /** The closing price of an auction without a trade is that of the last trade. */
+    private void recordResult(int instrumentIndex) {
+        if (table.getPrice(instrumentIndex) != 0) {
+            state.staticBands.setReferencePrice(instrumentIndex, state.bands.getReferencePrice(instrumentIndex));
+        }
+        if (table.getKind(instrumentIndex) == AuctionKind.CLOSING) {
+            state.bands.markClosingPrice(instrumentIndex);
+        }
     }
 
     private boolean finishCommand() {

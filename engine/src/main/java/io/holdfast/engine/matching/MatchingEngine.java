@@ -18,6 +18,7 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -58,6 +59,7 @@ public final class MatchingEngine {
     private final Supervision supervision;
     private final Auctions auctions;
     private final QuarantinedRequests quarantine;
+    private final AuctionSchedule auctionSchedule;
     private final FeedSessions feedSessions;
     private final TradeCanceller tradeCanceller;
     private final InstrumentMerger instrumentMerger;
@@ -109,7 +111,8 @@ public final class MatchingEngine {
                 state.rules, state.orders, state.instruments, state.counters, state.hours, state.bands, sink);
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
-        matcher = new OrderMatcher(state, closer, sweeps, reports, limits.maxCountedMakers());
+        matcher = new OrderMatcher(
+                state, closer, sweeps, reports, limits.maxCountedMakers(), this::startVolatilityAuction);
         RequestValidator validator = new RequestValidator(state, quota);
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
         ClOrdIdResolver resolver = state.createResolver(closer::applyBarriers);
@@ -130,6 +133,7 @@ public final class MatchingEngine {
         auctions = new Auctions(state, closer, matcher, statusPublisher, reports, UNCROSS_QUANTA_PER_ENTRY * quantum);
         quarantine = new QuarantinedRequests(
                 memory, state, resolver, index -> auctions.setPhase(index, InstrumentPhase.HALTED, /* endTimeNs= */ 0));
+        auctionSchedule = new AuctionSchedule(memory, state, auctions, controls);
         feedSessions = new FeedSessions(
                 state.bookEvents,
                 state.counters,
@@ -164,6 +168,9 @@ public final class MatchingEngine {
         Instrument current = state.instruments.findInstrument(definition);
         if (current != null) {
             auctions.onInstrumentDefined(previous, current);
+            if (previous == null) {
+                auctionSchedule.onInstrumentAdded(current.index());
+            }
         }
         state.depthIndex.dropDepthsWithOtherTickSize();
         return outcome;
@@ -210,6 +217,10 @@ public final class MatchingEngine {
     /** Tells whether the unfinished request still waits, for the order history or for a sweep, before it is handled. */
     public boolean isRequestUnanswered() {
         return isRequestUnanswered;
+    }
+
+    public AuctionSchedule getAuctionSchedule() {
+        return auctionSchedule;
     }
 
     public FeedSessions getFeedSessions() {
@@ -592,6 +603,16 @@ public final class MatchingEngine {
     /** See {@link OpenOrderSampler#estimateAttributeBytes}. */
     public long estimateOpenAttributeBytes() {
         return new OpenOrderSampler(state.orders).estimateAttributeBytes();
+    }
+
+    /** It ends no later than the opening hours. */
+    private void startVolatilityAuction(int instrumentIndex) {
+        auctions.startAuction(
+                instrumentIndex,
+                AuctionKind.VOLATILITY,
+                Math.min(
+                        reports.getTimestamp() + state.staticBands.getAuctionDurationNs(instrumentIndex),
+                        state.hours.getNextChangeNs()));
     }
 
     private void requireFinishedRequest() {

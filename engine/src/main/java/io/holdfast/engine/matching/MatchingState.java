@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.book.Instruments;
 import io.holdfast.engine.matching.book.OrderBooks;
 import io.holdfast.engine.matching.book.PriceBands;
 import io.holdfast.engine.matching.book.PriceLevels;
+import io.holdfast.engine.matching.book.StaticBands;
 import io.holdfast.engine.matching.bulk.CancelBarriers;
 import io.holdfast.engine.matching.bulk.SelfTradeCancels;
 import io.holdfast.engine.matching.bulk.SweepQueue;
@@ -51,6 +52,7 @@ final class MatchingState {
     final Firms firms;
     final TradingHours hours;
     final PriceBands bands;
+    final StaticBands staticBands;
     final AuctionTable auctionTable;
     final StatusSubscriptions subscriptions;
     final Instruments instruments;
@@ -89,6 +91,7 @@ final class MatchingState {
         auctionTable = new AuctionTable(memory);
         instruments =
                 new Instruments(memory, texts, levels, bands, auctionTable, stages.getDecoder()::onInstrumentDefined);
+        staticBands = instruments.getStaticBands();
         rules = new MatchingRules(new ActiveVersion(memory));
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);

@@ -8,6 +8,7 @@ import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.util.function.IntConsumer;
 
 /**
  * Matches one {@link Taker} in steps of one maker. Its fields are not replicated, so no snapshot may start while a
@@ -40,6 +41,7 @@ final class OrderMatcher {
     private final SweepScheduler sweeps;
     private final ReportWriter reports;
     private final int maxCountedMakers;
+    private final IntConsumer startVolatilityAuction;
 
     private Phase phase = Phase.MATCHING;
     private int remainingVisitCount;
@@ -58,11 +60,13 @@ final class OrderMatcher {
             OrderCloser closer,
             SweepScheduler sweeps,
             ReportWriter reports,
-            int maxCountedMakers) {
+            int maxCountedMakers,
+            IntConsumer startVolatilityAuction) {
+        this.startVolatilityAuction = startVolatilityAuction;
         this.state = state;
         this.orders = state.orders;
         this.books = state.books;
-        this.taker = new Taker(orders, state.policies, state.bands);
+        this.taker = new Taker(orders, state.policies, state.bands, state.staticBands);
         this.levelRemover = new CancelledLevelRemover(state, taker);
         this.extender = new DepthExtender(state, taker);
         this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
@@ -114,6 +118,7 @@ final class OrderMatcher {
         phase = Phase.MATCHING;
         if (orders.isFillOrKill(taker.order)) {
             phase = Phase.COUNTING;
+            taker.confineToStaticBand(state.instruments.getInstrument(orders.getInstrumentIndex(taker.order)));
             unconfirmedQuantity = taker.getQuantity();
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
             countedMakers = 0;
@@ -217,8 +222,25 @@ final class OrderMatcher {
             preventSelfTrade(makerSessionId, maker);
         } else if (exceedsNotionalLimit(maker)) {
             cancelTaker(Reason.NOTIONAL_LIMIT);
+        } else if (taker.isOutsideStaticBand(orders.getPrice(maker))) {
+            interruptTrading();
         } else {
             executeTrade(makerSessionId, maker);
+        }
+    }
+
+    /** A confined taker gets here only before its first fill, if the best maker is beyond the band's other end. */
+    private void interruptTrading() {
+        if (taker.isConfinedToStaticBand) {
+            cancelTaker(Reason.UNFILLED_REMAINDER);
+            return;
+        }
+        startVolatilityAuction.accept(orders.getInstrumentIndex(taker.order));
+        if (orders.canRest(taker.order)) {
+            restInAuction(taker.sessionId, taker.order);
+            taker.order = 0;
+        } else {
+            cancelTaker(Reason.VOLATILITY_AUCTION);
         }
     }
 

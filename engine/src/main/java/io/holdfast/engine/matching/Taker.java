@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.book.PriceBands;
+import io.holdfast.engine.matching.book.StaticBands;
 import io.holdfast.engine.matching.controls.SessionPolicies;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
@@ -25,11 +26,20 @@ final class Taker {
     /** The price band at the taker's arrival applies to all its fills. */
     boolean hasBand;
 
+    // The static band, which has every price for an instrument without one.
+    long minStaticPrice;
+    long maxStaticPrice;
+
+    /** The taker has counted its quantity within the static band, and starts no auction. */
+    boolean isConfinedToStaticBand;
+
+    private final StaticBands staticBands;
     private final Orders orders;
     private final SessionPolicies policies;
     private final PriceBands bands;
 
-    Taker(Orders orders, SessionPolicies policies, PriceBands bands) {
+    Taker(Orders orders, SessionPolicies policies, PriceBands bands, StaticBands staticBands) {
+        this.staticBands = staticBands;
         this.bands = bands;
         this.orders = orders;
         this.policies = policies;
@@ -44,6 +54,10 @@ final class Taker {
         isMakerBuy = !orders.isBuy(order);
         makerBook = instrument.getBook(isMakerBuy);
         hasBand = instrument.hasBand();
+        boolean hasStaticBand = staticBands.hasBand(instrument.index());
+        minStaticPrice = hasStaticBand ? staticBands.getLimit(instrument, false) : 0;
+        maxStaticPrice = hasStaticBand ? staticBands.getLimit(instrument, true) : Long.MAX_VALUE;
+        isConfinedToStaticBand = false;
         if (!isMarketOrder) {
             maxMakerKey = instrument.toLevelKey(isMakerBuy, orders.getPrice(order));
         } else {
@@ -51,6 +65,18 @@ final class Taker {
                     ? instrument.toLevelKey(isMakerBuy, bands.getLimit(instrument, !isMakerBuy))
                     : Long.MAX_VALUE;
         }
+    }
+
+    void confineToStaticBand(Instrument instrument) {
+        if (minStaticPrice != 0) {
+            isConfinedToStaticBand = true;
+            maxMakerKey = Math.min(
+                    maxMakerKey, instrument.toLevelKey(isMakerBuy, isMakerBuy ? minStaticPrice : maxStaticPrice));
+        }
+    }
+
+    boolean isOutsideStaticBand(long price) {
+        return price < minStaticPrice || price > maxStaticPrice;
     }
 
     int getQuantity() {

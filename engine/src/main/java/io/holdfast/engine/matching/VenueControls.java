@@ -107,6 +107,12 @@ public final class VenueControls {
         state.firms.encodeFirm(firmId, encoder);
     }
 
+    /** Ends the opening hours with the random end of their closing auction. */
+    void closeEarly(long auctionStartNs, long auctionEndNs, long timestampNs) {
+        state.hours.closeEarly(auctionStartNs, auctionEndNs);
+        advanceTime(timestampNs);
+    }
+
     private void onVenueOpenedOrClosed() {
         statusPublisher.onVenueOpenedOrClosed();
         state.bookEvents.setVenueOpen(state.hours.isOpen());

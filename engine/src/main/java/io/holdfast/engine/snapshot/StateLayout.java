@@ -89,6 +89,9 @@ public final class StateLayout {
         addRegions(
                 new Region(1, ClusterVersion.V5),
                 "matching.cancelledTrades matching.tradeIndex venue.close-date-shift");
+        addRegions(
+                new Region(1, ClusterVersion.V5),
+                "matching.auctionSchedule matching.calendar.earlyClose matching.staticBands");
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");
         addRegions(new Region(1, ClusterVersion.V5), """
                 history.header history.sessions history.restored history.shadowed-clordids

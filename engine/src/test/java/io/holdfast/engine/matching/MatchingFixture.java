@@ -160,6 +160,7 @@ public final class MatchingFixture {
                 .maxQuantity(MAX_QUANTITY)
                 .halted(Flag.FALSE)
                 .bandBasisPoints(0)
+                .staticBandBasisPoints(0)
                 .referencePrice(0)
                 .resetsReferencePrice(Flag.FALSE)
                 .isin("")

@@ -110,6 +110,7 @@ final class ReportTexts {
             case MASS_CANCEL -> "Cancelled by OrderMassCancelRequest";
             case DISCONNECT -> "Cancelled on disconnect";
             case OPERATOR -> "Cancelled by the venue operator";
+            case VOLATILITY_AUCTION -> "Remainder cancelled at the start of a volatility auction";
             case TRADE_CANCELLED -> "Trade cancelled by the venue operator";
             case ORDER_NOT_IDENTIFIED -> "ClOrdID and OrderID do not identify one order";
             case FIRM_SUSPENDED -> "The firm is suspended at the venue's storage limit";

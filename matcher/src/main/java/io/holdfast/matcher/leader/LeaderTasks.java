@@ -54,6 +54,7 @@ public final class LeaderTasks {
         reportingTasks.add(new BackgroundTicker(environment, engine, proposer));
         reportingTasks.add(new GatewayLossDetector(settings.gatewayLostTimeout(), engine, proposer, liveness));
         reportingTasks.add(new TradingHoursTicker(agreedTimeNs, engine, proposer));
+        reportingTasks.add(new RandomEndProposer(environment.getRandom(), agreedTimeNs, engine, proposer));
         reportingTasks.add(new UncrossProposer(environment, agreedTimeNs, admitsOrders, engine, proposer));
         reportingTasks.add(new IndicationProposer(engine, proposer));
         if (tradingDay != null) {

@@ -38,6 +38,7 @@ public final class Instruments {
     private final TextPool texts;
     private final PriceLevels levels;
     private final PriceBands bands;
+    private final StaticBands staticBands;
     private final AuctionTable auctions;
     private final ActiveVersion version;
     private final Consumer<Instrument> listener;
@@ -54,6 +55,7 @@ public final class Instruments {
             Consumer<Instrument> listener) {
         this.auctions = auctions;
         this.bands = bands;
+        this.staticBands = new StaticBands(memory);
         this.version = new ActiveVersion(memory);
         this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
@@ -64,6 +66,10 @@ public final class Instruments {
         for (int index = 1; index <= records.getHighestRecord(); index++) {
             loadInstrument(index);
         }
+    }
+
+    public StaticBands getStaticBands() {
+        return staticBands;
     }
 
     public int getCount() {
@@ -127,7 +133,8 @@ public final class Instruments {
         if (symbol.isEmpty()
                 || definition.symbolLength() != symbol.getLength()
                 || !hasValidLimits(definition)
-                || !hasValidBand(definition)) {
+                || !hasValidBand(definition)
+                || !StaticBands.isValidDefinition(definition)) {
             return DefinitionConflict.INVALID;
         }
         Instrument existing = findInstrument(symbol);
@@ -170,6 +177,7 @@ public final class Instruments {
     public void closeDay() {
         for (int index = 1; canResetReferencePrices() && index <= getCount(); index++) {
             bands.carryOverReferencePrice(index);
+            staticBands.setReferencePrice(index, bands.getReferencePrice(index));
         }
     }
 
@@ -180,6 +188,7 @@ public final class Instruments {
         byte[] symbolField = new byte[1 + Text.MAX_LENGTH];
         instrument.symbol().encodeField(symbolField, 0);
         instrument.identifiers().encodeFields(encoder);
+        staticBands.encodeBand(index, encoder);
         encoder.fileFingerprint(instrument.fileFingerprint())
                 .tickSize(instrument.tickSize())
                 .lotSize(instrument.lotSize())
@@ -258,6 +267,8 @@ public final class Instruments {
         if (version.isAtLeast(ClusterVersion.V5)) {
             identifierIndex.storeIdentifiers(index, InstrumentIdentifiers.decodeFields(definition));
         }
+        boolean movesBands = definition.referencePrice() != bands.getDefinedPrice(index)
+                || definition.resetsReferencePrice() == Flag.TRUE;
         if (hasBand(definition) || (definition.referencePrice() > 0 && version.isAtLeast(ClusterVersion.V5))) {
             bands.defineBand(index, Math.max(0, definition.bandBasisPoints()), definition.referencePrice());
             if (definition.resetsReferencePrice() == Flag.TRUE && canResetReferencePrices()) {
@@ -267,10 +278,14 @@ public final class Instruments {
             // A halt by the command of an earlier release says nothing about the band.
             bands.defineBand(index, 0, 0);
         }
+        if (version.isAtLeast(ClusterVersion.V5)) {
+            staticBands.defineBand(index, definition, bands.getReferencePrice(index), movesBands);
+        }
         loadInstrument(index);
     }
 
     private void loadInstrument(int index) {
+        staticBands.loadBand(index);
         Instrument instrument = new Instrument(
                 index,
                 texts.loadText(records.getInt(index, SYMBOL), new Text()),

@@ -15,8 +15,11 @@ public final class PriceBands {
     private static final int REFERENCE_PRICE = 8;
     private static final int BASIS_POINTS = 16;
 
-    /** 1 from a close until the next change of the reference price. */
+    /** {@link #CARRIED_OVER} from a close, or {@link #CLOSING_PRICE} from a closing auction, until the next change of the reference price. */
     private static final int IS_CARRIED_OVER = 20;
+
+    private static final int CARRIED_OVER = 1;
+    private static final int CLOSING_PRICE = 2;
 
     private final RecordTable records;
 
@@ -63,13 +66,19 @@ public final class PriceBands {
     }
 
     boolean isCarriedOver(int instrumentIndex) {
-        return records.getInt(instrumentIndex, IS_CARRIED_OVER) != 0;
+        return records.getInt(instrumentIndex, IS_CARRIED_OVER) == CARRIED_OVER;
     }
 
     void carryOverReferencePrice(int instrumentIndex) {
-        if (getDefinedPrice(instrumentIndex) != 0) {
-            records.putInt(instrumentIndex, IS_CARRIED_OVER, 1);
+        if (getDefinedPrice(instrumentIndex) != 0
+                && records.getInt(instrumentIndex, IS_CARRIED_OVER) != CLOSING_PRICE) {
+            records.putInt(instrumentIndex, IS_CARRIED_OVER, CARRIED_OVER);
         }
+    }
+
+    /** Such a price does not count as carried over, so the next morning's unchanged instruments.csv leaves it in force. */
+    public void markClosingPrice(int instrumentIndex) {
+        records.putInt(instrumentIndex, IS_CARRIED_OVER, CLOSING_PRICE);
     }
 
     /**
@@ -77,14 +86,18 @@ public final class PriceBands {
      * the band is at least a tick wide on each side, so that the price can move.
      */
     public long getLimit(Instrument instrument, boolean isBuy) {
-        long referencePrice = records.getLong(instrument.index(), REFERENCE_PRICE);
+        return computeLimit(
+                instrument, records.getLong(instrument.index(), REFERENCE_PRICE), instrument.bandBasisPoints(), isBuy);
+    }
+
+    static long computeLimit(Instrument instrument, long referencePrice, int basisPoints, boolean isBuy) {
         long tickSize = instrument.tickSize();
         long width = Math.max(
                 tickSize,
-                referencePrice / Messages.MAX_BAND_BASIS_POINTS * instrument.bandBasisPoints()
+                referencePrice / Messages.MAX_BAND_BASIS_POINTS * basisPoints
                         + referencePrice
                                 % Messages.MAX_BAND_BASIS_POINTS
-                                * instrument.bandBasisPoints()
+                                * basisPoints
                                 / Messages.MAX_BAND_BASIS_POINTS);
         return isBuy
                 ? (referencePrice + Math.min(width, Long.MAX_VALUE - referencePrice)) / tickSize * tickSize

@@ -18,6 +18,10 @@ public final class TradingHours {
     /** A DefineCalendar. */
     private static final int CALENDAR = 8;
 
+    // The columns of earlyClose.
+    private static final int AUCTION_START_NS = 0;
+    private static final int AUCTION_END_NS = 1;
+
     /** Too few for a weekly close that a change of the UTC offset skips. */
     private static final int VERSION_3_SEARCHED_DAY_COUNT = 10;
 
@@ -26,6 +30,9 @@ public final class TradingHours {
 
     /** The end of the phase that the subscribers were last told of. */
     private final LongTable phaseEnd;
+    /** The closing auction whose random end has come, so that the rest of its scheduled time is closed. */
+    private final LongTable earlyClose;
+
     /** One cell, which keeps the venue closed while it is not 0. */
     private final LongTable dataLossTime;
 
@@ -47,6 +54,7 @@ public final class TradingHours {
         version = new ActiveVersion(memory);
         region = memory.getRegion("matching.calendar");
         phaseEnd = new LongTable(memory, "matching.calendar.phaseEnd", 1);
+        earlyClose = new LongTable(memory, "matching.calendar.earlyClose", 2);
         dataLossTime = new LongTable(memory, "matching.dataLossTime", 1);
         latestDataLossTime = new LongTable(memory, "matching.latestDataLossTime", 1);
         updateOpenState();
@@ -98,6 +106,11 @@ public final class TradingHours {
         TradingCalendar.Phase phase = isVersion4
                 ? calendar.findPhase(timestampNs)
                 : calendar.findPhase(timestampNs, VERSION_3_SEARCHED_DAY_COUNT);
+        if (timestampNs < earlyClose.getValue(0, AUCTION_START_NS)) {
+            setEarlyClose(0, 0);
+        } else if (phase.isOpen() && phase.endNs() == earlyClose.getValue(0, AUCTION_END_NS)) {
+            phase = calendar.findPhase(phase.endNs());
+        }
         wasCheckedUnderVersion4 = isVersion4;
         checkedNs = timestampNs;
         nextChangeNs = phase.endNs();
@@ -105,6 +118,12 @@ public final class TradingHours {
         phaseEnd.setValue(0, 0, nextChangeNs);
         region.putInt(IS_CLOSED, phase.isOpen() ? 0 : 1);
         return updateOpenState() || !hasSameEnd;
+    }
+
+    /** Takes effect in the next {@link #advanceTime}. A step of the clock to before the auction undoes it. */
+    public void closeEarly(long auctionStartNs, long auctionEndNs) {
+        setEarlyClose(auctionStartNs, auctionEndNs);
+        nextChangeNs = calendar == null ? nextChangeNs : Long.MIN_VALUE;
     }
 
     public long getDataLossTimeNs() {
@@ -123,6 +142,11 @@ public final class TradingHours {
 
     public void setLatestDataLossTimeNs(long timeNs) {
         latestDataLossTime.setValue(0, 0, timeNs);
+    }
+
+    private void setEarlyClose(long auctionStartNs, long auctionEndNs) {
+        earlyClose.setValue(0, AUCTION_START_NS, auctionStartNs);
+        earlyClose.setValue(0, AUCTION_END_NS, auctionEndNs);
     }
 
     private boolean updateOpenState() {

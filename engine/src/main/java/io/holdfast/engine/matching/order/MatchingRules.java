@@ -46,6 +46,10 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    public boolean hasScheduledAuctions() {
+        return isActive(ClusterVersion.V5);
+    }
+
     /** Finished orders leave the state during the day, so their handles may be reused at any time. */
     public boolean evictsFinishedOrders() {
         return isActive(ClusterVersion.V5);
