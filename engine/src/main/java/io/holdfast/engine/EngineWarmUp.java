@@ -16,10 +16,13 @@ import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RegisterClientEncoder;
 import io.holdfast.protocol.sbe.RequestBatchEncoder;
+import io.holdfast.protocol.sbe.SetInstrumentPhaseEncoder;
 import io.holdfast.protocol.sbe.TickEncoder;
+import io.holdfast.protocol.sbe.UncrossAuctionsEncoder;
 import io.holdfast.protocol.sbe.VerifyChecksumEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,12 +33,13 @@ import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Closes some days and takes a snapshot on throwaway state, without I/O. Both are rare, so their first run would spend
+ * Runs auctions, closes some days and takes a snapshot on throwaway state, without I/O. All are rare, so their first run would spend
  * milliseconds of one event-loop step on loading classes, linking lambdas and interpreting.
  */
 public final class EngineWarmUp {
     private static final int SESSION_COUNT = 8;
     private static final int ORDERS_PER_DAY = 8;
+    private static final int AUCTION_ORDER_COUNT = 4;
 
     /** Above the invocation count at which the JVM compiles a method. */
     private static final int DAY_COUNT = 288;
@@ -121,12 +125,34 @@ public final class EngineWarmUp {
         }
     }
 
+    /** Every order of it trades, so the book stays empty. */
+    private void runAuction() {
+        setPhase(InstrumentPhase.AUCTION);
+        for (int count = 0; count < AUCTION_ORDER_COUNT; count++) {
+            applyRequest(generator.encodeAuctionOrder(request, count));
+        }
+        setPhase(InstrumentPhase.CONTINUOUS);
+        applyCommand(new UncrossAuctionsEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .limit());
+    }
+
+    private void setPhase(InstrumentPhase phase) {
+        applyCommand(new SetInstrumentPhaseEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .phase(phase)
+                .symbols("")
+                .reason("")
+                .limit());
+    }
+
     private void runDay() {
+        runAuction();
         for (int count = 0; count < ORDERS_PER_DAY; count++) {
             applyNextRequest();
         }
         if (lifecycle.getState().matching.getRestingOrderCount() != ORDERS_PER_DAY) {
-            throw new IllegalStateException("a warm-up order was refused before logIndex=" + logIndex);
+            throw new IllegalStateException("a warm-up order was refused or not uncrossed before logIndex=" + logIndex);
         }
         applyCommand(new ClientLostEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
@@ -147,7 +173,10 @@ public final class EngineWarmUp {
     }
 
     private void applyNextRequest() {
-        int length = generator.encodeRequest(request);
+        applyRequest(generator.encodeRequest(request));
+    }
+
+    private void applyRequest(int length) {
         int endOffset = Messages.putItem(items, 0, request, 0, length);
         applyCommand(new RequestBatchEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)

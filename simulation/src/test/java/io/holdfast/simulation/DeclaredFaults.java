@@ -24,6 +24,8 @@ final class DeclaredFaults {
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
 
     final List<FailedRequest> quarantinedRequests = new ArrayList<>();
+    /** From then on, on the brokers' clock, an incoming order may cancel one that an auction has left beyond the price band. */
+    long firstBandedAuctionNs = Long.MAX_VALUE;
 
     long maxClockErrorNs;
 

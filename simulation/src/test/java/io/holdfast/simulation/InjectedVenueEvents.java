@@ -19,6 +19,7 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
         return (killSwitch != null && killSwitch.overlaps(interval))
                 || interval.endNs()
                         >= simulation.declaredFaults.firstOperatorCancelNsByFirm.getOrDefault(firm, Long.MAX_VALUE)
+                || interval.endNs() >= simulation.declaredFaults.firstBandedAuctionNs
                 || maySuspendFirm(firm, interval);
     }
 
@@ -54,6 +55,11 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
                                 .filter(close -> close.endNs() >= createdNs)
                                 .count()
                         > 1;
+    }
+
+    @Override
+    public boolean mayHaveAuctions() {
+        return simulation.seed >= MarketSchedule.FIRST_SEED;
     }
 
     @Override

@@ -13,6 +13,9 @@ interface MarketFeature {
     /** Called at the start of the load. */
     default void scheduleCommands(Simulation simulation) {}
 
+    /** Called before the brokers log out, while at most a minority of the matchers is faulty. */
+    default void finishCommands(Simulation simulation) {}
+
     /** Called after the checker. It adds any failure to the run's report. */
     default void checkRun(Simulation simulation) {}
 }

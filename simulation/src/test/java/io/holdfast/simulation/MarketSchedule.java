@@ -13,7 +13,7 @@ final class MarketSchedule implements MarketFeature {
 
     /** Each feature has a generator of its own. Append a new one, which leaves the draws of the others as they are. */
     private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES =
-            List.of(MifidFeature::new, TradeCancelFeature::new, SupervisionFeature::new);
+            List.of(MifidFeature::new, TradeCancelFeature::new, SupervisionFeature::new, AuctionFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 
@@ -41,6 +41,11 @@ final class MarketSchedule implements MarketFeature {
     @Override
     public void scheduleCommands(Simulation simulation) {
         features.forEach(feature -> feature.scheduleCommands(simulation));
+    }
+
+    @Override
+    public void finishCommands(Simulation simulation) {
+        features.forEach(feature -> feature.finishCommands(simulation));
     }
 
     @Override

@@ -17,5 +17,6 @@ class MarketSimulationTest {
         assertThat(batch.getFailuresBySeed()).isEmpty();
         assertThat(batch.getCounts().get("brokers FILLS")).isPositive();
         assertThat(batch.getCounts().get("brokers CANCELLED_FILLS")).isPositive();
+        assertThat(batch.getCounts().get("brokers EXACT_UNCROSSES")).isPositive();
     }
 }

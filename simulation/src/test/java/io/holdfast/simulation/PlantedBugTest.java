@@ -62,6 +62,15 @@ class PlantedBugTest {
         }
     }
 
+    /** Searches the seeds with the market's features, for failures that match a regular expression. */
+    public static final class MarketSeedSearch implements Supplier<Function<String, List<String>>> {
+        @Override
+        public Function<String, List<String>> get() {
+            return regex -> findFirstFailures(
+                    LongStream.rangeClosed(1, MAX_SEED).map(index -> MarketSchedule.FIRST_SEED + index), regex);
+        }
+    }
+
     /** Returns the failures of a slow election with orders in doubt. */
     public static final class SlowElection implements Supplier<List<String>> {
         @Override
@@ -191,6 +200,28 @@ class PlantedBugTest {
                         .isNotEmpty();
             }
         }
+    }
+
+    @Test
+    void findsAuctionPriceThatIgnoresQuantities() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation equalQuantities = new MutatingClassLoader.Mutation(
+                MATCHING_PACKAGE + ".AuctionPricer$SideWalk",
+                "Orders.getLeavesQuantity",
+                code -> code.pop2().iconst_1());
+
+        assertThat(runMutated(MarketSeedSearch.class, equalQuantities).apply("^WRONG_UNCROSS"))
+                .isNotEmpty();
+    }
+
+    @Test
+    void findsLimitOrderThatRestsWithoutTrading() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation noMakers = new MutatingClassLoader.Mutation(
+                MATCHING_PACKAGE + ".Taker",
+                "Instrument.toLevelKey",
+                code -> code.pop2().pop2().lconst_0());
+
+        assertThat(runMutated(MarketSeedSearch.class, noMakers).apply("^PRIORITY_IGNORED"))
+                .isNotEmpty();
     }
 
     /** Returns the failures of the first seed with one that contains {@code regex}, after checking that it fails in the same way again. */

@@ -49,6 +49,7 @@ final class Simulation {
 
     private final BrokerFleet fleet;
     private Clock brokerClock;
+    private Runnable beforeLogout = () -> {};
 
     Simulation(long seed, ClusterPlan plan, LoadOptions load, boolean printsTrace) {
         this.seed = seed;
@@ -95,6 +96,7 @@ final class Simulation {
         }
         GatewayOperations operations = new GatewayOperations(simulation);
         operations.prepareCluster();
+        simulation.beforeLogout = () -> market.finishCommands(simulation);
         simulation.runWithFaults(() -> {
             controls.scheduleKillSwitch(simulation);
             market.scheduleCommands(simulation);
@@ -256,6 +258,9 @@ final class Simulation {
     }
 
     void waitUntilPhase(Phase phase) {
+        if (phase == Phase.DONE && fleet.getPhase() != Phase.DONE) {
+            beforeLogout.run();
+        }
         fleet.setLogoutDeferred(false);
         cluster.waitUntil("phase " + phase, () -> fleet.getPhase().hasReached(phase), PHASE_TIMEOUT_NS);
     }

@@ -23,6 +23,7 @@ class MatchingPropertiesTest {
     private static final int STEP_COUNT = 1500;
     private static final int VERSION_4_FROM_START = -1;
     private static final int VERSION_5_FROM_START = -2;
+    private static final int VERSION_5_WITH_AUCTIONS = -3;
 
     /** Version 2 is activated at the start, in the middle or never. */
     private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
@@ -46,6 +47,12 @@ class MatchingPropertiesTest {
         compareWithModel(seed, quantum, VERSION_5_FROM_START, RequestGenerator::generateDeepBookRequest);
     }
 
+    @Property(seed = "467", tries = 150, shrinking = ShrinkingMode.OFF)
+    void auctionsAgreeWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_5_WITH_AUCTIONS, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_5_WITH_AUCTIONS, RequestGenerator::generateDeepBookRequest);
+    }
+
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
     void agreesWithReferenceModelOnDeepBooks(@ForAll long seed, @ForAll @IntRange(min = 1, max = 16) int quantum) {
         for (int activationStep : ACTIVATION_STEPS) {
@@ -63,12 +70,15 @@ class MatchingPropertiesTest {
                 comparison.activateVersion2();
             } else if (step == 0 && activationStep == VERSION_4_FROM_START) {
                 comparison.activateVersion4();
-            } else if (step == 0 && activationStep == VERSION_5_FROM_START) {
+            } else if (step == 0 && activationStep <= VERSION_5_FROM_START) {
                 comparison.activateVersion5();
             } else if (step % 500 == 0 && activationStep < 0) {
                 comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
             }
-            if (activationStep == VERSION_5_FROM_START && random.nextInt(30) == 0) {
+            if (activationStep == VERSION_5_WITH_AUCTIONS && random.nextInt(40) == 0) {
+                comparison.toggleAuction();
+            }
+            if (activationStep <= VERSION_5_FROM_START && random.nextInt(30) == 0) {
                 comparison.cancelRandomTrade();
             }
             int sessionId = random.nextInt(SESSION_COUNT);

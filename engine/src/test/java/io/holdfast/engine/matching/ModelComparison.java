@@ -8,6 +8,7 @@ import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
@@ -87,6 +88,18 @@ final class ModelComparison {
         if (isHalted) {
             model.haltedSymbols.add("AAA");
         }
+    }
+
+    /** Starts an auction of AAA, or ends it. Either ends a halt. */
+    void toggleAuction() {
+        model.haltedSymbols.clear();
+        if (model.auctionSymbols.add("AAA")) {
+            fixture.setPhase(InstrumentPhase.AUCTION);
+        } else {
+            addActualReports(fixture.uncrossBook());
+            model.uncrossBook("AAA");
+        }
+        compareReports();
     }
 
     void closeDay() {

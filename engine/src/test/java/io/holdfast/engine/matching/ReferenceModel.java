@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.ReferenceAuction.Interest;
 import io.holdfast.engine.matching.TestReport.Fill;
 import io.holdfast.engine.matching.TestReport.OrderState;
 import io.holdfast.protocol.Messages;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The matching rules on plain collections, with no deferred work. It has the instruments of {@link MatchingFixture}.
@@ -28,6 +30,7 @@ final class ReferenceModel {
 
     final Map<Integer, TestPolicy> policies = new HashMap<>();
     final Set<String> haltedSymbols = new HashSet<>();
+    final Set<String> auctionSymbols = new HashSet<>();
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
     boolean isVersion4;
@@ -38,6 +41,8 @@ final class ReferenceModel {
     private final List<Order> restingOrders = new ArrayList<>();
     /** The value is null for a ClOrdID without an order. */
     private final Map<Key, Order> ordersByClOrdId = new HashMap<>();
+
+    private final Map<String, Long> lastPrices = new HashMap<>();
 
     private long inboundSeqNum;
     private long orderCount;
@@ -83,6 +88,10 @@ final class ReferenceModel {
 
         long getLeavesQuantity() {
             return isOpen() ? quantity - filledQuantity : 0;
+        }
+
+        Interest toInterest() {
+            return new Interest(isBuy(), price, getLeavesQuantity());
         }
 
         OrderState getState() {
@@ -146,6 +155,52 @@ final class ReferenceModel {
         trades.clear();
         cancelOrders(ReferenceModel::isDayOrder, Reason.END_OF_DAY);
         ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
+    }
+
+    void uncrossBook(String symbol) {
+        long price = findAuctionPrice(symbol);
+        while (price != 0) {
+            List<Order> bids = listAuctionOrders(symbol, true, price);
+            List<Order> offers = listAuctionOrders(symbol, false, price);
+            if (bids.isEmpty() || offers.isEmpty()) {
+                break;
+            }
+            Order bid = bids.getFirst();
+            Order offer = offers.getFirst();
+            executeTrade(bid, offer, Math.min(bid.getLeavesQuantity(), offer.getLeavesQuantity()), price);
+        }
+        restingOrders.stream()
+                .filter(order -> order.entry.symbol.equals(symbol) && order.price == 0)
+                .sorted(Comparator.comparing(order -> !order.isBuy()))
+                .toList()
+                .forEach(order -> cancelOrder(order, Reason.UNFILLED_REMAINDER));
+        auctionSymbols.remove(symbol);
+    }
+
+    /** Cancels the orders that the price would take above their notional limit, and then starts again. */
+    private long findAuctionPrice(String symbol) {
+        long price = ReferenceAuction.findPrice(
+                selectOrders(order -> order.entry.symbol.equals(symbol)).stream()
+                        .map(Order::toInterest)
+                        .toList(),
+                lastPrices.getOrDefault(symbol, 0L));
+        List<Order> excessiveOrders = Stream.of(true, false)
+                .flatMap(isBuy -> listAuctionOrders(symbol, isBuy, price).stream())
+                .filter(order -> (order.price == 0 || !order.isBuy())
+                        && exceedsNotional(getPolicy(order), price, order.quantity))
+                .toList();
+        excessiveOrders.forEach(order -> cancelOrder(order, Reason.NOTIONAL_LIMIT));
+        return excessiveOrders.isEmpty() ? price : findAuctionPrice(symbol);
+    }
+
+    /** Returns the orders that accept {@code price}: market orders first, and then by price and time. */
+    private List<Order> listAuctionOrders(String symbol, boolean isBuy, long price) {
+        return restingOrders.stream()
+                .filter(order -> order.entry.symbol.equals(symbol) && order.isBuy() == isBuy)
+                .filter(order -> order.toInterest().allowsPrice(price))
+                .sorted(Comparator.comparing((Order order) -> order.price != 0)
+                        .thenComparingLong(order -> isBuy ? -order.price : order.price))
+                .toList();
     }
 
     void applyRequest(TestRequest request, long inboundSeqNum) {
@@ -271,6 +326,10 @@ final class ReferenceModel {
     }
 
     private void matchOrder(Order taker) {
+        if (taker.isOpen() && auctionSymbols.contains(taker.entry.symbol)) {
+            restingOrders.add(taker);
+            return;
+        }
         int sign = taker.isBuy() ? 1 : -1;
         List<Order> makers = restingOrders.stream()
                 .filter(maker -> maker.entry.symbol.equals(taker.entry.symbol) && maker.isBuy() != taker.isBuy())
@@ -314,17 +373,7 @@ final class ReferenceModel {
         Reason reason = findReasonNotToTrade(taker, maker);
         SelfTradePolicy policy = getPolicy(taker).selfTradePolicy();
         if (reason == Reason.NONE) {
-            Fill fill =
-                    new Fill(++tradeCount, Math.min(taker.getLeavesQuantity(), maker.getLeavesQuantity()), maker.price);
-            trades.add(
-                    new Trade(fill, (taker.isBuy() ? taker : maker).orderId, (taker.isBuy() ? maker : taker).orderId));
-            for (Order order : List.of(taker, maker)) {
-                order.filledQuantity += fill.quantity();
-                order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
-                order.status = order.filledQuantity == order.quantity ? '2' : '1';
-                addUnsolicitedReport(order, 'F', isVersion5 ? fill.withLiquidity(order == taker ? 2 : 1) : fill);
-            }
-            restingOrders.removeIf(order -> !order.isOpen());
+            executeTrade(taker, maker, Math.min(taker.getLeavesQuantity(), maker.getLeavesQuantity()), maker.price);
             return;
         }
         if (reason == Reason.SELF_TRADE && policy != SelfTradePolicy.CANCEL_INCOMING) {
@@ -333,6 +382,21 @@ final class ReferenceModel {
         if (reason != Reason.SELF_TRADE || policy != SelfTradePolicy.CANCEL_RESTING) {
             cancelOrder(taker, reason);
         }
+    }
+
+    private void executeTrade(Order first, Order second, long quantity, long price) {
+        Fill fill = new Fill(++tradeCount, quantity, price);
+        boolean isInAuction = auctionSymbols.contains(first.entry.symbol);
+        lastPrices.put(first.entry.symbol, price);
+        trades.add(new Trade(fill, (first.isBuy() ? first : second).orderId, (first.isBuy() ? second : first).orderId));
+        for (Order order : List.of(first, second)) {
+            order.filledQuantity += fill.quantity();
+            order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
+            order.status = order.filledQuantity == order.quantity ? '2' : '1';
+            addUnsolicitedReport(
+                    order, 'F', isVersion5 ? fill.withLiquidity(isInAuction ? 4 : order == first ? 2 : 1) : fill);
+        }
+        restingOrders.removeIf(order -> !order.isOpen());
     }
 
     private Reason findReasonNotToTrade(Order taker, Order maker) {
@@ -372,7 +436,9 @@ final class ReferenceModel {
                                 && (target.entry.side != request.side || !target.entry.symbol.equals(request.symbol))),
                 Map.entry(Reason.UNKNOWN_SYMBOL, !isKnownSymbol),
                 Map.entry(Reason.UNSUPPORTED_SIDE, !isKnownSide),
-                Map.entry(Reason.UNSUPPORTED_ORDER_TYPE, isReplace && request.orderType != OrderType.LIMIT),
+                Map.entry(
+                        Reason.UNSUPPORTED_ORDER_TYPE,
+                        isReplace && (request.orderType != OrderType.LIMIT || (hasTarget && target.price == 0))),
                 Map.entry(
                         Reason.TIME_IN_FORCE_MISMATCH,
                         isVersion2
@@ -381,6 +447,9 @@ final class ReferenceModel {
                                 && request.timeInForce != TimeInForce.UNCHANGED
                                 && request.timeInForce != target.entry.timeInForce),
                 Map.entry(Reason.INSTRUMENT_HALTED, hasTerms && haltedSymbols.contains(request.symbol)),
+                Map.entry(
+                        Reason.IMMEDIATE_ORDER_IN_AUCTION,
+                        isNew && auctionSymbols.contains(request.symbol) && !canRest(request)),
                 Map.entry(
                         Reason.INVALID_QUANTITY,
                         hasTerms
@@ -507,8 +576,8 @@ final class ReferenceModel {
         return order.entry.timeInForce == TimeInForce.DAY;
     }
 
-    private static boolean canRest(TestRequest request) {
-        return request.price != 0
+    private boolean canRest(TestRequest request) {
+        return (request.price != 0 || auctionSymbols.contains(request.symbol))
                 && (request.timeInForce == TimeInForce.DAY || request.timeInForce == TimeInForce.GOOD_TILL_CANCEL);
     }
 

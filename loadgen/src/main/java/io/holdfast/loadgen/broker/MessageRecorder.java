@@ -157,6 +157,8 @@ final class MessageRecorder {
             event.setPriceTicks(price % tickSize == 0 ? toInt(price / tickSize) : 0);
             event.setLastQuantity(parseQuantity(message, Tags.LAST_QTY));
             event.setTradeId(parseIdentifier(message, Tags.SECONDARY_EXEC_ID));
+            long liquidity = message.getLong(Tags.LAST_LIQUIDITY_IND);
+            event.addFlag(liquidity == 1 ? Event.ADDED_LIQUIDITY : liquidity == 2 ? Event.REMOVED_LIQUIDITY : 0);
             event.setFillEpochNs(message.getTimestampNs(Tags.TRANSACT_TIME));
             return;
         }

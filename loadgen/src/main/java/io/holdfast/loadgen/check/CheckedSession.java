@@ -35,7 +35,9 @@ final class CheckedSession {
         }
         TradingCalendar calendar = options.rules().controls().calendar();
         if (calendar != null) {
-            new TradingHoursChecker(this, calendar, options.rules()).checkSession();
+            new TradingHoursChecker(
+                            this, calendar, options.rules(), options.events().mayHaveAuctions())
+                    .checkSession();
         }
         if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);

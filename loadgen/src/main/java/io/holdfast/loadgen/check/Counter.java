@@ -45,5 +45,9 @@ public enum Counter {
     /** Reports on orders of earlier runs. */
     FOREIGN_REPORTS,
     /** Reports of an operator's trade cancel, of which each has two. */
-    CANCELLED_FILLS
+    CANCELLED_FILLS,
+    /** Auctions with at least one trade. */
+    UNCROSSES,
+    /** Those of them whose book the reports determine exactly. */
+    EXACT_UNCROSSES
 }

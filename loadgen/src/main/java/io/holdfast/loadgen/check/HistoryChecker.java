@@ -92,7 +92,13 @@ public final class HistoryChecker {
     private void checkControls(List<CheckedSession> trading, boolean allSessionsRecorded, Findings findings) {
         VenueRules rules = options.rules();
         if (allSessionsRecorded) {
-            findings.addAll(PriceBandChecker.checkTrades(trading, rules.instruments(), getCutoffEpochNs()));
+            findings.addAll(PriceBandChecker.checkTrades(
+                    trading, rules.instruments(), options.events().mayHaveAuctions(), getCutoffEpochNs()));
+        }
+        if (allSessionsRecorded
+                && options.events().mayHaveAuctions()
+                && !options.events().mayHaveForeignOrders()) {
+            findings.addAll(BookChecker.checkBooks(trading, getCutoffEpochNs()));
         }
         if (allSessionsRecorded && !options.events().mayHaveForeignOrders()) {
             trading.stream()

@@ -14,9 +14,10 @@ import java.util.TreeMap;
 final class PriceBandChecker {
     private static final int BASIS_POINTS_PER_UNIT = 10_000;
 
-    private record Fill(CheckedSession session, Event report) {
+    private record Fill(CheckedSession session, Event report, boolean isInAuction) {
         boolean isOfSameRequest(Fill other) {
-            return session.equals(other.session)
+            return !other.isInAuction
+                    && session.equals(other.session)
                     && report.getClOrdId() == other.report.getClOrdId()
                     && report.getOrderIdHash() == other.report.getOrderIdHash();
         }
@@ -26,7 +27,10 @@ final class PriceBandChecker {
 
     /** Every trade before one whose fill arrived before {@code cutoffEpochNs} is in the record. */
     static Findings checkTrades(
-            List<CheckedSession> tradingSessions, List<InstrumentDefinition> instruments, long cutoffEpochNs) {
+            List<CheckedSession> tradingSessions,
+            List<InstrumentDefinition> instruments,
+            boolean mayHaveAuctions,
+            long cutoffEpochNs) {
         Findings findings = new Findings("all sessions");
         if (instruments.stream().allMatch(instrument -> instrument.band().equals(PriceBand.NONE))) {
             return findings;
@@ -37,7 +41,10 @@ final class PriceBandChecker {
                 if (report.getExecType() == Codes.TRADE) {
                     fillsBySymbol
                             .computeIfAbsent(report.getSymbol(), _ -> new ArrayList<>())
-                            .add(new Fill(session, session.getEvent(report.getIndex(), new Event())));
+                            .add(new Fill(
+                                    session,
+                                    session.getEvent(report.getIndex(), new Event()),
+                                    mayHaveAuctions && report.isAuctionFill()));
                 }
             });
         }
@@ -64,6 +71,7 @@ final class PriceBandChecker {
             referenceTicks =
                     fill.isOfSameRequest(previous) ? referenceTicks : listReferenceTicks(previous, basisPoints);
             if (!referenceTicks.isEmpty()
+                    && !fill.isInAuction
                     && referenceTicks.stream()
                             .allMatch(ticks -> isOutsideBand(fill.report.getPriceTicks(), ticks, basisPoints))
                     && fill.session.isOwnReportBefore(fill.report, cutoffEpochNs)) {
@@ -86,7 +94,7 @@ final class PriceBandChecker {
         List<Integer> referenceTicks = new ArrayList<>(List.of(fill.report.getPriceTicks()));
         Event request = new Event();
         for (int index = fill.report.getClOrdId();
-                index > 0 && fill.report.getLeavesQuantity() > 0;
+                index > 0 && !fill.isInAuction && fill.report.getLeavesQuantity() > 0;
                 index = request.getLink()) {
             if (!new OrderState(fill.session.getEvent(index, request), fill.report).isImmediate()
                     && isOutsideBand(request.getPriceTicks(), fill.report.getPriceTicks(), basisPoints)) {

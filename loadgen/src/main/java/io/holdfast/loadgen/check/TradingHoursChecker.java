@@ -11,6 +11,7 @@ final class TradingHoursChecker {
     private final CheckedSession session;
     private final TradingCalendar calendar;
     private final VenueRules rules;
+    private final boolean mayHaveAuctions;
 
     // The latest result of findPhase, which holds from phaseStartNs on.
     private TradingCalendar.Phase phase = new TradingCalendar.Phase(false, 0);
@@ -21,7 +22,8 @@ final class TradingHoursChecker {
     private long lastReportNs;
     private long announcedEndNs;
 
-    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, VenueRules rules) {
+    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, VenueRules rules, boolean mayHaveAuctions) {
+        this.mayHaveAuctions = mayHaveAuctions;
         this.session = session;
         this.calendar = calendar;
         this.rules = rules;
@@ -50,7 +52,9 @@ final class TradingHoursChecker {
         lastReportNs = Math.max(lastReportNs, timeNs);
         boolean isOpen = findPhase(timeNs).isOpen();
         boolean isWrong = switch (report.getExecType()) {
-            case Codes.NEW, Codes.TRADE -> !isOpen;
+            case Codes.NEW -> !isOpen;
+            // An auction that has begun within the hours may end after them.
+            case Codes.TRADE -> !isOpen && !(mayHaveAuctions && report.isAuctionFill());
             case Codes.REPLACED -> !isOpen && report.getLeavesQuantity() > 0;
             case Codes.REJECTED ->
                 isOpen

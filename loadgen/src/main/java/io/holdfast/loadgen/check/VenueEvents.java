@@ -47,6 +47,11 @@ public interface VenueEvents {
         return false;
     }
 
+    /** Returns whether the run may have auctions. Its other fills then have LastLiquidityInd(851) 1 or 2. */
+    default boolean mayHaveAuctions() {
+        return false;
+    }
+
     /** Returns whether the books may hold orders that this run did not send. */
     boolean mayHaveForeignOrders();
 

@@ -41,6 +41,10 @@ public enum ViolationKind {
     LIMIT_PRICE_EXCEEDED("matching"),
     /** An immediate order rested, a fill-or-kill order was filled in part, or a day order was filled after its close. */
     TIME_IN_FORCE_IGNORED("matching"),
+    /** A fill passed over a better or earlier order, was not at the resting order's price, or came from a crossed book. */
+    PRIORITY_IGNORED("matching"),
+    /** An uncross has several prices, or another price or volume than the rules give. */
+    WRONG_UNCROSS("matching"),
     /** A trade does not have one buyer and one seller at the same symbol, price and quantity. */
     TRADE_MISMATCH("matching"),
     /** An order was accepted or filled outside the opening hours, or refused for them within them. */

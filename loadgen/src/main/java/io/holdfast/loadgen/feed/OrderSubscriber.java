@@ -5,6 +5,7 @@ import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.marketdata.client.FeedClient;
 import io.holdfast.marketdata.client.FeedVerifier;
 import io.holdfast.marketdata.client.RestingOrder;
+import io.holdfast.marketdata.sbe.HiddenTradeExecutedDecoder;
 import io.holdfast.marketdata.sbe.InstrumentDefinedDecoder;
 import io.holdfast.marketdata.sbe.MessageHeaderDecoder;
 import io.holdfast.marketdata.sbe.OrderExecutedDecoder;
@@ -143,6 +144,11 @@ final class OrderSubscriber implements Subscriber, FeedClient.Listener {
                 executed.wrapAndApplyHeader(buffer, offset, header);
                 getDigest(executed.instrumentId())
                         .addTrade(executed.tradeId(), executed.tradePrice(), executed.quantity());
+            }
+            case HiddenTradeExecutedDecoder.TEMPLATE_ID -> {
+                HiddenTradeExecutedDecoder trade =
+                        new HiddenTradeExecutedDecoder().wrapAndApplyHeader(buffer, offset, header);
+                getDigest(trade.instrumentId()).addTrade(trade.tradeId(), trade.tradePrice(), trade.quantity());
             }
             case TradeCancelledDecoder.TEMPLATE_ID -> {
                 TradeCancelledDecoder cancel = new TradeCancelledDecoder().wrapAndApplyHeader(buffer, offset, header);

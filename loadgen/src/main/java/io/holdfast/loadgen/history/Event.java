@@ -38,6 +38,11 @@ public final class Event {
     /** A received Logout whose Text(58) announces a drain or a move. */
     public static final int MOVE_LOGOUT = 1 << 7;
 
+    /** LastLiquidityInd(851) of a fill is 1, or 2. An auction's fill has neither. The bits are those of two requests' flags. */
+    public static final int ADDED_LIQUIDITY = GAP_FILLED;
+
+    public static final int REMOVED_LIQUIDITY = BY_ORDER_ID;
+
     private static final EventType[] TYPES = EventType.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -132,6 +137,11 @@ public final class Event {
     /** Returns whether this request has the ClOrdID of an earlier one as its own. */
     public boolean reusesClOrdId() {
         return getType() != EventType.STATUS && getClOrdId() != index;
+    }
+
+    /** Meaningless for a venue that sends no LastLiquidityInd(851) at all. */
+    public boolean isAuctionFill() {
+        return getExecType() == Codes.TRADE && !hasFlag(ADDED_LIQUIDITY | REMOVED_LIQUIDITY);
     }
 
     public boolean isPendingNotice() {
