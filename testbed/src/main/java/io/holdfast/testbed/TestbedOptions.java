@@ -106,6 +106,10 @@ public final class TestbedOptions {
         return cluster;
     }
 
+    public boolean usesControls() {
+        return usesControls;
+    }
+
     public LoadOptions.Builder planLoad(TemporaryCluster cluster) {
         TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         return LoadOptions.builder(cluster.readVenue())

@@ -1,6 +1,8 @@
 package io.holdfast.loadgen.workload;
 
+import io.holdfast.fix.codec.Tags;
 import io.holdfast.loadgen.history.Codes;
+import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -57,6 +59,7 @@ public final class OrderRequestGenerator {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final OrderRequestEncoder request = new OrderRequestEncoder();
     private final NumberedClOrdIds clOrdIds;
+    private byte[] newOrderAttributes = {};
     private double aggressiveShare;
     private double passiveShare = 1;
     private int requestNumber;
@@ -92,6 +95,23 @@ public final class OrderRequestGenerator {
         aggressiveShare = AGGRESSIVE_SHARE;
         passiveShare =
                 PASSIVE_SHARE + Math.clamp(CORRECTION_GAIN * deficit, -MAX_PASSIVE_CORRECTION, MAX_PASSIVE_CORRECTION);
+    }
+
+    /** Gives each new order the regulatory fields of a simulated broker's: SecondaryClOrdID, OrderCapacity and one party. */
+    public void addRegulatoryFields() {
+        String party = encodeAttribute(Tags.PARTY_ID, "529900000000000001")
+                + encodeAttribute(Tags.PARTY_ID_SOURCE, "D")
+                + encodeAttribute(Tags.PARTY_ROLE, "3");
+        newOrderAttributes = (encodeAttribute(AttributeFormat.SEPARATOR_TAG, "")
+                        + encodeAttribute(Tags.SECONDARY_CL_ORD_ID, "7000000001")
+                        + encodeAttribute(Tags.ORDER_CAPACITY, "A")
+                        + encodeAttribute(Tags.NO_PARTY_IDS, party))
+                .getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    /** Each character of the result is one byte of the {@link AttributeFormat}. */
+    private static String encodeAttribute(int tag, String value) {
+        return "" + (char) (tag & 0xFF) + (char) (tag >>> Byte.SIZE) + (char) value.length() + value;
     }
 
     /** Makes every request a passive order again. */
@@ -206,6 +226,6 @@ public final class OrderRequestGenerator {
                 .putOrigClOrdId(clOrdIds.formatClOrdId(origNumber), 0, origNumber == 0 ? 0 : clOrdIds.getLength())
                 .putSymbol(symbolName, 0, symbolName.length)
                 .putAccount(symbolName, 0, 0)
-                .putAttributes(symbolName, 0, 0);
+                .putAttributes(newOrderAttributes, 0, origNumber == 0 ? newOrderAttributes.length : 0);
     }
 }

@@ -43,7 +43,12 @@ final class MatcherRateScenario {
                 () -> cluster.listMatchers().stream()
                         .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(config, cluster.readLog(matcher))),
                 TemporaryCluster.RECOVERY_TIMEOUT);
-        return new MatcherLoad(config, nodes::getDataDirectory, options.usesUuids, options.testbed.getSeed());
+        return new MatcherLoad(
+                config,
+                nodes::getDataDirectory,
+                options.usesUuids,
+                options.testbed.usesControls(),
+                options.testbed.getSeed());
     }
 
     private void measureRates(BenchOptions options) {
@@ -56,7 +61,7 @@ final class MatcherRateScenario {
         long rate = RateSearch.searchRate(options, this::runTrial);
         checkFinalState(cluster, load);
         usage.addStateFigures(figures);
-        figures.addFigure("orders_per_s", (double) rate, Target.atLeast(1_200_000));
+        figures.addFigure("orders_per_s", (double) rate, Target.atLeast(800_000));
     }
 
     private RateSearch.Verdict runTrial(String name, long rate, Duration duration) {

@@ -11,7 +11,6 @@ final class RateSearch {
     private static final int MAX_STEP_COUNT = 16;
     private static final int BISECTION_COUNT = 2;
     private static final Duration MAX_TRIAL_DURATION = Duration.ofSeconds(2);
-    private static final Duration MAX_REPEAT_DURATION = Duration.ofSeconds(8);
 
     /** A median above this shows a backlog that lasted for most of a trial, unlike a single stall. */
     private static final double OVERLOAD_P50_MS = 100;
@@ -55,7 +54,7 @@ final class RateSearch {
             }
         }
         if (passedRate > 0) {
-            trial.runTrial("repeat", passedRate, Collections.min(List.of(options.duration, MAX_REPEAT_DURATION)));
+            trial.runTrial("repeat", passedRate, options.duration);
         }
         return passedRate;
     }

@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,6 +71,9 @@ final class AnswerChecker {
      * @throws CommandException if the report is wrong
      */
     long checkReport(ReportDecoder report) {
+        if (report.kind() == ReportKind.MARKET_STATUS) {
+            return UNSOLICITED;
+        }
         int clOrdId = parseClOrdId(report.buffer(), report.limit());
         if (report.inboundSeqNum() == 0) {
             checkUnsolicitedReport(report, clOrdId);
@@ -134,6 +138,8 @@ final class AnswerChecker {
         } else {
             checkRule(
                     report.reason() == Reason.UNFILLED_REMAINDER
+                            || (report.reason() == Reason.UNFILLED_IN_PRICE_BAND
+                                    && report.orderType() == OrderType.MARKET)
                             || (sampledOrders.isDayClosed() && report.execType() == Codes.EXPIRED),
                     "a fill, the end of a remainder, or an expiry at the close",
                     report);

@@ -63,6 +63,7 @@ final class GatewayLoad {
             ClusterConfig config,
             int gatewayIndex,
             boolean usesUuids,
+            boolean usesRegulatoryFields,
             Environment environment,
             RandomGenerator random) {
         this.environment = environment;
@@ -82,6 +83,9 @@ final class GatewayLoad {
                 sessionCount,
                 usesUuids,
                 random);
+        if (usesRegulatoryFields) {
+            generator.addRegulatoryFields();
+        }
         checker = new AnswerChecker(sessionCount);
         submitter = new RefusalSubmitter(generator, environment.getClock(), sessionCount);
         confirmer = new ReportConfirmer(sessionIds);

@@ -32,7 +32,12 @@ public final class MatcherLoad implements AutoCloseable {
     private final CompletableFuture<String> failure = new CompletableFuture<>();
 
     /** {@code config} includes the sessions and instruments. The gateways' data directories are formatted. */
-    public MatcherLoad(ClusterConfig config, Function<NodeId, Path> dataDirectories, boolean usesUuids, long seed) {
+    public MatcherLoad(
+            ClusterConfig config,
+            Function<NodeId, Path> dataDirectories,
+            boolean usesUuids,
+            boolean usesRegulatoryFields,
+            long seed) {
         if (config.sessions().size() < config.gateways().size()) {
             throw new CommandException("--sessions is " + config.sessions().size()
                     + "; expected at least one for each of " + config.gateways().size() + " gateways");
@@ -40,7 +45,8 @@ public final class MatcherLoad implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(seed);
         for (NodeId node : config.listNodes(NodeId.Kind.GATEWAY)) {
             EventLoop loop = new EventLoop(dataDirectories.apply(node), EventLoop.Options.BLOCKING);
-            GatewayLoad load = new GatewayLoad(config, node.index(), usesUuids, loop, random.split());
+            GatewayLoad load =
+                    new GatewayLoad(config, node.index(), usesUuids, usesRegulatoryFields, loop, random.split());
             drivers.add(new Driver(loop, load));
             threads.execute(() -> {
                 try (loop) {
