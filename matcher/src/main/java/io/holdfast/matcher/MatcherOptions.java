@@ -1,8 +1,11 @@
 package io.holdfast.matcher;
 
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.HostShare;
+import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.MachineProfile;
+import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.engine.EngineConfig;
@@ -10,6 +13,8 @@ import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.link.LinkTransport;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The sizes of a matcher's buffers and files, which cluster.toml does not set. */
 public record MatcherOptions(
@@ -73,10 +78,23 @@ public record MatcherOptions(
                 new Threading(config.isMatcherSingleThreaded(), PRODUCTION_RING_BYTES));
     }
 
-    public static MatcherOptions createForLearner(MatcherSettings settings) {
-        MatcherOptions options = createForProduction(settings);
+    /** Sizes a production learner, whose engine gets a helper thread if its host has a core to spare. */
+    public static MatcherOptions createForLearner(ClusterConfig config, int learnerId) {
+        MatcherOptions options = createForProduction(config.matcherSettings());
+        String host = config.getLearner(learnerId).host();
+        long nodeCount = Stream.of(
+                        config.matchers().stream().map(MatcherConfig::host),
+                        config.gateways().stream().map(GatewayConfig::host),
+                        config.learners().stream().map(LearnerConfig::host))
+                .flatMap(Function.identity())
+                .filter(host::equals)
+                .count();
+        int helperCount = new MachineProfile(Runtime.getRuntime().availableProcessors(), (int) nodeCount)
+                .getEngineHelperCount(/* matchersPerHost= */ 1);
         return new MatcherOptions(
-                options.engineConfig.withoutWarmUp(),
+                options.engineConfig
+                        .withoutWarmUp()
+                        .withThreadCount(Math.min(1 + helperCount, PipelineConfig.MAX_USEFUL_THREAD_COUNT)),
                 options.logSizes,
                 options.linkOptions,
                 options.deliveryLimits,

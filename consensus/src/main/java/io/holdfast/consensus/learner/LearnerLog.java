@@ -107,6 +107,11 @@ public final class LearnerLog implements Agent, LinkHandler {
         selector = new SourceSelector(voterCount, config.learnerId());
     }
 
+    /** See {@link Applier#enablePreviews}. */
+    public void enablePreviews(int minBytes) {
+        applier.enablePreviews(minBytes);
+    }
+
     /** Returns the latest monotonic time as of which every confirmable entry is applied, or {@link #NEVER}. */
     public long getCurrentAsOfNs() {
         return freshness.getCurrentAsOfNs();

@@ -18,6 +18,9 @@ public final class Applier {
     /** Applying waits for each load, so a replay needs few and large ones. */
     private static final int CHUNKS_PER_LOAD = 8;
 
+    /** A preview covers up to this multiple of the backlog that starts it. */
+    private static final int PREVIEW_FACTOR = 4;
+
     private final LogStore log;
     private final LogReader reader;
     private final StateMachine stateMachine;
@@ -26,6 +29,8 @@ public final class Applier {
     private long acceptedIndex;
     private long acceptedTerm;
     private long acceptedTimestampNs;
+    private long nextPreviewIndex;
+    private int minPreviewBytes = Integer.MAX_VALUE;
     private boolean isRunning;
     private boolean isEntryUnfinished;
 
@@ -40,6 +45,11 @@ public final class Applier {
         return stateMachine.createDataLossEntry(lastTimestampNs);
     }
 
+    /** Makes {@link StateMachine#previewEntry} show the entries of a backlog of at least {@code minBytes}. */
+    public void enablePreviews(int minBytes) {
+        minPreviewBytes = minBytes;
+    }
+
     /** Returns 0 while the state machine holds no usable state. */
     public long getAppliedIndex() {
         return isRunning ? acceptedIndex - stateMachine.countQueuedEntries() : 0;
@@ -51,6 +61,12 @@ public final class Applier {
         }
         long startNs = clock.getNanoTime();
         int stepCount = 0;
+        if (minPreviewBytes != Integer.MAX_VALUE
+                && acceptedIndex >= nextPreviewIndex
+                && log.getBytesBetween(acceptedIndex, log.getCommitIndex()) >= minPreviewBytes
+                && reader.read(acceptedIndex + 1, PREVIEW_FACTOR * minPreviewBytes, range)) {
+            previewEntries();
+        }
         while (acceptedIndex < log.getCommitIndex()
                 && stateMachine.hasCapacity()
                 && reader.read(acceptedIndex + 1, 0, range)) {
@@ -60,6 +76,24 @@ public final class Applier {
             }
         }
         return stepCount;
+    }
+
+    /** The next preview is due when half of this one has been applied. */
+    private void previewEntries() {
+        DirectBuffer buffer = range.getBuffer();
+        long endIndex = Math.min(range.getLastIndex(), log.getCommitIndex());
+        long index = acceptedIndex;
+        for (int offset = range.getOffset();
+                index < endIndex
+                        && stateMachine.previewEntry(
+                                index + 1,
+                                buffer,
+                                offset + Entries.HEADER_LENGTH,
+                                Entries.getPayloadLength(buffer, offset));
+                offset += Entries.getEncodedLength(buffer, offset)) {
+            index++;
+        }
+        nextPreviewIndex = (acceptedIndex + index) / 2;
     }
 
     private void applyEntry(DirectBuffer buffer, int offset) {
@@ -80,6 +114,7 @@ public final class Applier {
         acceptedTerm = restored.term();
         acceptedTimestampNs = restored.timestampNs();
         isEntryUnfinished = false;
+        nextPreviewIndex = 0;
         isRunning = true;
     }
 

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Decompresses the log's entries for a learner's replica. It previews none, because the replica has no helper thread. */
+/** Decompresses the log's entries for a learner's replica. */
 final class ExpandingStateMachine implements StateMachine {
     private final StateMachine replica;
     private final EntryCodec codec = new EntryCodec();
@@ -30,6 +30,12 @@ final class ExpandingStateMachine implements StateMachine {
         boolean isFinished = replica.applyEntry(index, term, timestampNs, entry, 0, entry.capacity());
         unfinishedEntry = isFinished ? null : entry;
         return isFinished;
+    }
+
+    /** A compressed entry is rare, and its preview would decompress it twice. */
+    @Override
+    public boolean previewEntry(long index, DirectBuffer buffer, int offset, int length) {
+        return !EntryCodec.isCompressed(buffer, offset, length) && replica.previewEntry(index, buffer, offset, length);
     }
 
     @Override

@@ -105,6 +105,7 @@ public final class LearnerNode implements Agent {
                         sizes.snapshotBytesPerSecond()),
                 environment,
                 new ExpandingStateMachine(replicaDecorator.apply(replica)));
+        log.enablePreviews(options.threading().ringBytes() / 8);
         recordExchange = new RecordExchange(
                 environment,
                 engine,
@@ -147,7 +148,7 @@ public final class LearnerNode implements Agent {
                 config,
                 id,
                 environment,
-                MatcherOptions.createForLearner(config.matcherSettings()),
+                MatcherOptions.createForLearner(config, id),
                 subscribers,
                 UnaryOperator.identity());
     }
