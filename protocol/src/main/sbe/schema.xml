@@ -1657,6 +1657,11 @@
     <field name="sessionId" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- The leader slows the eviction of finished orders while its engine is busy. -->
+  <sbe:message name="SetEvictionLevel" id="503" sinceVersion="5">
+    <field name="level" id="1" type="int32" description="From 0, which evicts nothing, to 8, the initial level"/>
+  </sbe:message>
+
   <!-- Quarantine: template IDs 520 to 539. -->
 
   <!-- An item of a QuarantineState. From an operator, it asks a replica to store the phase. -->

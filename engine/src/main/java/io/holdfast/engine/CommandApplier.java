@@ -31,6 +31,7 @@ import io.holdfast.protocol.sbe.RefuseStatusJobsDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
+import io.holdfast.protocol.sbe.SetEvictionLevelDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
@@ -117,6 +118,12 @@ final class CommandApplier {
                 applyClientLoss(new ClientLostDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SetStorageQuotaDecoder.TEMPLATE_ID ->
                 setStorageQuota(new SetStorageQuotaDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SetEvictionLevelDecoder.TEMPLATE_ID ->
+                state.matching
+                        .getHistory()
+                        .setEvictionLevel(new SetEvictionLevelDecoder()
+                                .wrapAndApplyHeader(buffer, offset, header)
+                                .level());
             case RefuseStatusJobsDecoder.TEMPLATE_ID ->
                 state.matching.refuseStatusJobs(new RefuseStatusJobsDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)

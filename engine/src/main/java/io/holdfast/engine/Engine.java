@@ -27,6 +27,7 @@ public final class Engine implements Agent {
     private final VenueQueries venue;
     private final ReportQueries reports;
     private final ArchiveQueries archive;
+    private final HistoryQueries history;
     private final SupervisionQueries supervision;
     private boolean isStopped;
     private long applyTimeNs;
@@ -43,6 +44,7 @@ public final class Engine implements Agent {
         this.venue = new VenueQueries(lifecycle::getState);
         this.supervision = new SupervisionQueries(lifecycle::getState);
         this.reports = new ReportQueries(lifecycle::getState, reader, environment.getClock());
+        this.history = new HistoryQueries(lifecycle::getState);
         this.archive = new ArchiveQueries(
                 lifecycle::getState,
                 new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()),
@@ -168,9 +170,8 @@ public final class Engine implements Agent {
         return reader.measureDamageStallNs(nowNs);
     }
 
-    /** Tells whether a read of the order history, which the next entry may need, waits for the repair of a record. */
-    public boolean isHistoryUnderRepair() {
-        return getState().matching.getHistory().isRepairing();
+    public HistoryQueries getHistory() {
+        return history;
     }
 
     public StorageCounters getStorageCounters() {

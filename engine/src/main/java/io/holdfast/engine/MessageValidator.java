@@ -43,6 +43,7 @@ import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.protocol.sbe.SetEvictionLevelDecoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedDecoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import io.holdfast.protocol.sbe.SetInstrumentPhaseDecoder;
@@ -96,6 +97,7 @@ public final class MessageValidator {
                 RegisterClientDecoder.class,
                 ClientLostDecoder.class,
                 TickDecoder.class,
+                SetEvictionLevelDecoder.class,
                 ClockStepDecoder.class,
                 UncrossAuctionsDecoder.class,
                 EndScheduledAuctionDecoder.class,

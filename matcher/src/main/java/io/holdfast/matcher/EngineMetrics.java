@@ -91,6 +91,14 @@ public final class EngineMetrics {
                 "history_orders",
                 "Orders evicted to the order history today.",
                 () -> engine.getVenue().getEvictedOrderCount());
+        samplers.addGauge(
+                "history_eviction_level",
+                "From 0, while a busy leader defers all evictions, to 8.",
+                () -> engine.getHistory().getEvictionLevel());
+        samplers.addGauge(
+                "finished_orders",
+                "Finished orders that are still in memory.",
+                () -> engine.getHistory().countFinishedOrders());
         samplers.addCounter(
                 "history_reads",
                 "Reads of the order history for which a request has waited.",

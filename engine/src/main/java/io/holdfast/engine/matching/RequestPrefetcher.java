@@ -30,6 +30,9 @@ final class RequestPrefetcher {
     /** The orders that cancels and replaces remove. */
     private final Chains targetOrders = new Chains();
 
+    /** The records of the removed orders' attributes. */
+    private final Chains attributeRecords = new Chains();
+
     // The orders that a taker trades with. The value is the taker's remaining quantity.
     private final Chains makerLevels = new Chains();
     private final Chains makers = new Chains();
@@ -100,6 +103,7 @@ final class RequestPrefetcher {
         // Later steps come first, so that no chain advances twice in one round.
         int round = 0;
         do {
+            advanceAttributeChains(queue);
             advanceLevelChains(queue);
             advanceTrieChains(queue);
             advanceMakerSessions(queue);
@@ -117,6 +121,8 @@ final class RequestPrefetcher {
         state.clOrdIds.prefetchSessions(group.getSessionIds(), group.size, queue);
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         state.history.prefetchGroup(group, queue);
+        state.attributes.prefetchNewAttributes(2 * group.size, queue);
+        state.sessionOrders.prefetchSessions(group.getSessionIds(), group.size);
         orders.prefetchNewRecords(group.size / 2 + 1, queue);
     }
 
@@ -149,6 +155,15 @@ final class RequestPrefetcher {
     private void prefetchTargetRemovals(PrefetchQueue queue) {
         for (int index = 0, count = targetOrders.takeCount(); index < count; index++) {
             prefetchRemoval(targetOrders.getHandle(index), queue);
+        }
+    }
+
+    private void advanceAttributeChains(PrefetchQueue queue) {
+        for (int index = 0, count = attributeRecords.takeCount(); index < count; index++) {
+            // A value of 0 marks a record that is only queued.
+            int record = attributeRecords.getHandle(index);
+            attributeRecords.addChain(
+                    attributeRecords.getValue(index) == 0 ? record : orders.prefetchNextAttributes(record, queue), 1);
         }
     }
 
@@ -215,6 +230,7 @@ final class RequestPrefetcher {
             return;
         }
         orders.prefetchReferences(order, queue);
+        attributeRecords.addChain(orders.getAttributesHandle(order), 0);
         state.clOrdIdChains.prefetchLink(order, queue);
 
         int previous = orders.getLink(order, Orders.PREVIOUS_IN_LEVEL);
@@ -240,6 +256,7 @@ final class RequestPrefetcher {
 
     /** A handle may be freed before the next group. */
     private void dropChains() {
+        attributeRecords.takeCount();
         makerLevels.takeCount();
         makers.takeCount();
         makerClOrdIds.takeCount();

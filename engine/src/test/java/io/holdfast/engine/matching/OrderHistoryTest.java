@@ -8,6 +8,7 @@ import static io.holdfast.engine.matching.TestRequest.createStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.engine.matching.history.OrderHistory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
@@ -24,6 +25,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An engine that evicts finished orders must answer exactly like one that keeps them. */
@@ -45,6 +47,11 @@ class OrderHistoryTest {
                     ? fixture -> fixture.activateVersion(ClusterVersion.V5)
                     : drawAction(random, generator, hasDeepBooks, keeping.engine.getLastOrderId());
             List.of(keeping, evicting, restarting).forEach(action);
+            if (step > activationStep && step % 200 == 0) {
+                int level = Math.floorMod(seed + step / 200 * 5, OrderHistory.MAX_EVICTION_LEVEL + 1);
+                List.of(evicting, restarting)
+                        .forEach(fixture -> fixture.engine.getHistory().setEvictionLevel(level));
+            }
             List<TestReport> expectedReports = keeping.takeReports();
             assertThat(evicting.takeReports()).as("step %d", step).isEqualTo(expectedReports);
             assertThat(restarting.takeReports()).as("step %d", step).isEqualTo(expectedReports);
@@ -89,6 +96,20 @@ class OrderHistoryTest {
                         .getFirst()
                         .execType())
                 .isEqualTo('0');
+    }
+
+    /** Each pair of requests finishes one order, which level 2 keeps pace with. */
+    @ParameterizedTest
+    @CsvSource({"0, 1200", "1, 1100", "2, 1000", "4, 800", "8, 400"})
+    void evictsABacklogAtThePaceOfTheLevel(int level, int expectedCount) {
+        MatchingFixture fixture = createEvictingFixture();
+        OrderHistory history = fixture.engine.getHistory();
+        for (int count = 0; count < 1200; count++) {
+            history.setEvictionLevel(count < 1000 ? 0 : level);
+            fixture.submitRequests(createBuy(0, "N" + count, 10, 5), createCancel(0, "C" + count, "N" + count));
+        }
+
+        assertThat(history.countFinishedOrders()).isBetween(expectedCount - 4L, expectedCount + 4L);
     }
 
     /** A quantity of 0 makes a rejected order, which has no OrderID. The attributes leave room for one alias in a record. */

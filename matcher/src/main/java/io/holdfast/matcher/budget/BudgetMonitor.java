@@ -51,6 +51,7 @@ public final class BudgetMonitor {
     private final MemberBudgets members;
     private final DiskBudgetProbe diskProbe;
     private final QuotaPublisher publisher;
+    private final EvictionController evictions;
     private final BudgetMetrics metrics;
     private final Limits limits;
     private final GatewaySet configuredGateways;
@@ -88,6 +89,8 @@ public final class BudgetMonitor {
         members = new MemberBudgets(matcherIndex, config.matchers().size());
         suspensions = new FirmSuspensions(sessionId -> engine.getSessions().getFirmId(sessionId));
         publisher = new QuotaPublisher(engine, proposer, gateways);
+        evictions =
+                new EvictionController(engine, proposer, environment.getClock().getNanoTime());
         diskProbe = new DiskBudgetProbe(
                 environment,
                 share,
@@ -122,6 +125,7 @@ public final class BudgetMonitor {
             return;
         }
         diskProbe.pollTimer(nowNs);
+        evictions.sampleLoad(nowNs);
         if (!replica.isServing() || sampleUsage(nowNs)) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
         }
@@ -171,6 +175,7 @@ public final class BudgetMonitor {
                 usedFraction,
                 () -> new BacklogShares(demand.computeMaxBacklogBytes(budget), gatewayCount, engine.getSessions()),
                 nowNs);
+        evictions.proposeLevel(usedFraction);
         publisher.cancelSuspendedOrders(suspendedSessions);
         publisher.refuseStatusJobs(restrictedSessions);
         return publisher.proposeQuota(usedFraction >= FairShare.EXHAUSTED_FRACTION);

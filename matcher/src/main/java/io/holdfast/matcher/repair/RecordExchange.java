@@ -220,7 +220,7 @@ public final class RecordExchange implements LinkHandler {
         int[] sources = ended.answeredMembers.stream()
                 .filter(member -> !ended.membersWithoutCopy.get(member))
                 .toArray();
-        if (sources.length > 0 && engine.isHistoryUnderRepair()) {
+        if (sources.length > 0 && engine.getHistory().isUnderRepair()) {
             replaceState.accept(sources[Math.floorMod(replacementCount++, sources.length)]);
         }
     }

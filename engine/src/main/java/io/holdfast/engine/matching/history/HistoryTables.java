@@ -12,7 +12,8 @@ final class HistoryTables {
     private static final int REQUEST_COUNT = 0;
     private static final int BLOCK_COUNT = 1;
     private static final int RECORD_COUNT = 2;
-    private static final int HEADER_COLUMN_COUNT = 3;
+    private static final int EVICTION_LEVEL_REDUCTION = 3;
+    private static final int HEADER_COLUMN_COUNT = 4;
 
     // The columns of a session.
     private static final int REQUESTS_SINCE_EVICTION = 0;
@@ -34,6 +35,18 @@ final class HistoryTables {
     /** Returns the day's count. */
     long countRequest() {
         return header.addValue(0, REQUEST_COUNT, 1);
+    }
+
+    long getRequestCount() {
+        return header.getValue(0, REQUEST_COUNT);
+    }
+
+    int getEvictionLevel() {
+        return OrderHistory.MAX_EVICTION_LEVEL - (int) header.getValue(0, EVICTION_LEVEL_REDUCTION);
+    }
+
+    void setEvictionLevel(int level) {
+        header.setValue(0, EVICTION_LEVEL_REDUCTION, OrderHistory.MAX_EVICTION_LEVEL - level);
     }
 
     /** Returns the count towards the session's next eviction. */

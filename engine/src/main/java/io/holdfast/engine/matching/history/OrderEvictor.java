@@ -28,6 +28,7 @@ final class OrderEvictor {
     private final HistoryRecord[] records;
     private final int[] recordOrders;
     private final int[] chainCursors;
+    private final int[] attributeCursors;
     private int recordCount;
 
     OrderEvictor(OrderTables state, int maxRecordCount) {
@@ -41,12 +42,13 @@ final class OrderEvictor {
         Arrays.setAll(records, _ -> new HistoryRecord());
         recordOrders = new int[maxRecordCount];
         chainCursors = new int[maxRecordCount];
+        attributeCursors = new int[maxRecordCount];
     }
 
-    /** Evicts a bounded number of records. The session must have a finished order, and no cursor may point at one. */
-    void evictOrders(int sessionId, BlockWriter writer) {
-        prefetchOrders(sessionId);
-        collectRecords(sessionId);
+    /** Evicts up to {@code maxCount} records. The session must have a finished order, and no cursor may point at one. */
+    void evictOrders(int sessionId, int maxCount, BlockWriter writer) {
+        prefetchOrders(sessionId, maxCount);
+        collectRecords(sessionId, maxCount);
         queue.readLines();
         writer.startBlock(sessionId, state.counters().getLastOrderId());
         int freedBytes = 0;
@@ -58,13 +60,14 @@ final class OrderEvictor {
         clOrdIds.addSessionBytes(sessionId, -freedBytes);
     }
 
-    private void prefetchOrders(int sessionId) {
+    private void prefetchOrders(int sessionId, int maxCount) {
         sessionOrders.prefetchFinishedOrders(sessionId, queue);
         queue.readLines();
         int count = 0;
         for (int order = sessionOrders.getLastFinishedOrder(sessionId);
-                order != 0 && count < records.length;
+                order != 0 && count < maxCount;
                 order = sessionOrders.getPreviousFinishedOrder(order)) {
+            attributeCursors[count] = orders.getAttributesHandle(order);
             chainCursors[count++] = orders.getClOrdId(order);
             mover.prefetchClOrdId(orders.getClOrdId(order), queue);
             orders.prefetchAccountOrAttributes(order, queue);
@@ -74,14 +77,17 @@ final class OrderEvictor {
             for (int index = 0; index < count; index++) {
                 chainCursors[index] = mover.getNextClOrdId(chainCursors[index]);
                 mover.prefetchClOrdId(chainCursors[index], queue);
+                if (attributeCursors[index] != 0) {
+                    attributeCursors[index] = orders.prefetchNextAttributes(attributeCursors[index], queue);
+                }
             }
         }
     }
 
     /** Takes the orders and their aliases off their lists. An order whose aliases exceed the records stays the first. */
-    private void collectRecords(int sessionId) {
+    private void collectRecords(int sessionId, int maxCount) {
         int order = sessionOrders.getLastFinishedOrder(sessionId);
-        for (recordCount = 0; order != 0 && recordCount < records.length; recordCount++) {
+        for (recordCount = 0; order != 0 && recordCount < maxCount; recordCount++) {
             HistoryRecord record = records[recordCount];
             recordOrders[recordCount] = order;
             orders.loadFinishedOrder(order, record.order);

@@ -19,6 +19,11 @@ public final class OrderHistory {
     /** Each record that a lister passes has at most this many items. */
     public static final int MAX_ITEMS_PER_RECORD = 1 + HistoryRecord.MAX_ALIAS_COUNT;
 
+    /** Each level lets a session evict a quarter of a record for each of its requests. A day starts with the highest. */
+    public static final int MAX_EVICTION_LEVEL = 8;
+
+    private static final int LEVELS_PER_RECORD = 4;
+
     /** Record numbers have 31 bits. Beyond this count, orders stay in the state, where the memory budget counts them. */
     private static final int MAX_RECORD_COUNT = Integer.MAX_VALUE - (1 << 20);
 
@@ -167,22 +172,46 @@ public final class OrderHistory {
         return day == null || orderId <= 0 || day.restorer.restoreOrderId(orderId, requesterId);
     }
 
+    public int getEvictionLevel() {
+        return tables.getEvictionLevel();
+    }
+
+    public void setEvictionLevel(int level) {
+        tables.setEvictionLevel(Math.clamp(level, 0, MAX_EVICTION_LEVEL));
+    }
+
+    /** Tells whether the day has had enough requests for evictions. */
+    public boolean hasEvictionStarted() {
+        return tables.getRequestCount() > config.minDayRequestCount();
+    }
+
+    /** Returns about how many orders in the state are finished. */
+    public long countFinishedOrders() {
+        return state.orders().countAllocatedRecords() - state.counters().getRestingOrderCount();
+    }
+
     /** Counts a finished request, and tells whether {@link #evictOrders} is due for its session. */
     public boolean countRequest(int sessionId) {
         return tables.countRequest() > config.minDayRequestCount()
+                && tables.getEvictionLevel() > 0
                 && tables.countSessionRequest(sessionId) >= config.requestsPerEviction();
     }
 
     /** Evicts a bounded number of the session's finished orders. No cursor may point at one of them. */
     public void evictOrders(int sessionId) {
+        int level = tables.getEvictionLevel();
+        int interval = config.requestsPerEviction();
         if (state.sessionOrders().getLastFinishedOrder(sessionId) != 0 && getRecordCount() < MAX_RECORD_COUNT) {
             day = day == null ? new Day() : day;
             evictor = evictor == null ? new OrderEvictor(state, config.requestsPerEviction()) : evictor;
-            evictor.evictOrders(sessionId, day.writer);
+            evictor.evictOrders(
+                    sessionId, Math.min(interval, Math.ceilDiv(interval * level, LEVELS_PER_RECORD)), day.writer);
         }
-        // A backlog, as after a mass cancel, goes at two records for each request. Any faster would delay all sessions.
+        // A backlog, as after a mass cancel, goes at up to two records for each request. Any faster would delay all
+        // sessions.
         boolean hasBacklog = state.sessionOrders().getLastFinishedOrder(sessionId) != 0;
-        tables.setSessionRequestCount(sessionId, hasBacklog ? config.requestsPerEviction() / 2 : 0);
+        tables.setSessionRequestCount(
+                sessionId, hasBacklog ? Math.max(0, interval - interval * LEVELS_PER_RECORD / level) : 0);
     }
 
     /** Forgets the day's history, whose ClOrdIDs are free from now on. The store reclaims its records with the day's reports. */

@@ -402,10 +402,20 @@ public final class Orders extends RecordPool {
 
     public void prefetchAccountOrAttributes(int order, PrefetchQueue queue) {
         int handle = getInt(order, ACCOUNT_OR_ATTRIBUTES);
-        if (handle != 0) {
+        if (handle < 0) {
             attributes.prefetchRecord(-handle, queue);
+        } else if (handle > 0) {
             texts.prefetchText(handle, queue);
         }
+    }
+
+    /** Queues what follows the attributes' {@code record}, whose line is loaded, and returns their next record, or 0. */
+    public int prefetchNextAttributes(int record, PrefetchQueue queue) {
+        int account = attributes.getUserValue(record);
+        if (account > 0) {
+            texts.prefetchText(account, queue);
+        }
+        return attributes.prefetchNextRecord(record, queue);
     }
 
     private void setAccountAndAttributes(int order, Request request) {
@@ -435,7 +445,7 @@ public final class Orders extends RecordPool {
         return handle >= 0 ? handle : attributes.getUserValue(-handle);
     }
 
-    private int getAttributesHandle(int order) {
+    public int getAttributesHandle(int order) {
         return Math.max(0, -getInt(order, ACCOUNT_OR_ATTRIBUTES));
     }
 

@@ -14,6 +14,10 @@ final class RecentOrders {
     private int[] counts = {};
     private int[] handles = {};
 
+    /** Keeps the compiler from removing the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private int checksum;
+
     void addOrder(int sessionId, int order) {
         int row = sessionId & (MAX_SESSION_COUNT - 1);
         if (row >= counts.length) {
@@ -21,6 +25,15 @@ final class RecentOrders {
             handles = Arrays.copyOf(handles, counts.length * ORDERS_PER_SESSION);
         }
         handles[row * ORDERS_PER_SESSION + (counts[row]++ & (ORDERS_PER_SESSION - 1))] = order;
+    }
+
+    void prefetchSessions(int[] sessionIds, int sessionCount) {
+        int sum = 0;
+        for (int index = 0; index < sessionCount && counts.length > 0; index++) {
+            int row = sessionIds[index] & (counts.length - 1);
+            sum += handles[row * ORDERS_PER_SESSION + (counts[row] & (ORDERS_PER_SESSION - 1))];
+        }
+        checksum += sum;
     }
 
     /** Queues the records of the session's orders, and forgets those. */

@@ -73,6 +73,11 @@ public final class SessionOrders extends RecordTable {
         recentOrders.addOrder(sessionId, order);
     }
 
+    /** Loads what {@link #addFinishedOrder} writes outside the state. */
+    public void prefetchSessions(int[] sessionIds, int sessionCount) {
+        recentOrders.prefetchSessions(sessionIds, sessionCount);
+    }
+
     /** Queues the start of the session's finished list, whose walk would otherwise miss the cache once for each order. */
     public void prefetchFinishedOrders(int sessionId, PrefetchQueue queue) {
         recentOrders.drainOrders(sessionId, orders, queue);

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.table;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /** Stores {@link Attributes} in chains of records, each chain with one value of its user. Handle 0 is the empty one. */
@@ -9,6 +10,8 @@ public final class AttributePool extends RecordPool {
     private static final int NEXT_RECORD = 0;
     private static final int USER_VALUE = 4;
     private static final int DATA = 8;
+
+    private int addedCount;
 
     public AttributePool(StateMemory memory, String name) {
         super(memory, name, DATA + DATA_SIZE);
@@ -21,6 +24,7 @@ public final class AttributePool extends RecordPool {
         int handle = 0;
         for (int index = (attributes.getFieldLength() - 1) / DATA_SIZE; index >= 0; index--) {
             int record = allocateRecord();
+            addedCount++;
             putInt(record, NEXT_RECORD, handle);
             for (int offset = 0; offset < DATA_SIZE; offset += Long.BYTES) {
                 putLong(record, DATA + offset, ByteArrays.getLong(attributes.field, (long) index * DATA_SIZE + offset));
@@ -48,6 +52,19 @@ public final class AttributePool extends RecordPool {
             freeRecord(record);
             record = nextRecord;
         }
+    }
+
+    /** Queues the record after {@code record}, and returns it, or 0. */
+    public int prefetchNextRecord(int record, PrefetchQueue queue) {
+        int nextRecord = record == 0 ? 0 : getInt(record, NEXT_RECORD);
+        prefetchRecord(nextRecord, queue);
+        return nextRecord;
+    }
+
+    /** Queues as many new records as were added since the last call, up to {@code maxCount}. */
+    public void prefetchNewAttributes(int maxCount, PrefetchQueue queue) {
+        prefetchNewRecords(Math.min(maxCount, addedCount), queue);
+        addedCount = 0;
     }
 
     public int getUserValue(int handle) {

@@ -55,6 +55,11 @@ public class RecordPool extends RecordTable {
         }
     }
 
+    /** The result is an upper bound; see {@link #FREE_COUNT}. */
+    public final int countAllocatedRecords() {
+        return getHighestRecord() - getInt(HEADER, FREE_COUNT);
+    }
+
     /** Returns the highest handle ever allocated. */
     public final int getHighestRecord() {
         return getInt(HEADER, HIGHEST_RECORD);
