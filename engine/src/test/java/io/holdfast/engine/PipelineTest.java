@@ -61,6 +61,7 @@ class PipelineTest {
             int threadCount, int groupSize, int groupCount, int maxIdlePolls, @TempDir Path directory) {
         List<byte[]> entries = new RandomLog(groupSize, Integer.getInteger("holdfast.pipeline.entries", 6000)).entries;
         EngineConfig config = EngineConfig.forWarmUp()
+                .withHistory(threadCount % 2 == 0 && groupSize < 64 ? HistoryConfig.SMALL : HistoryConfig.WARM_UP)
                 .withPipeline(new PipelineConfig(
                         threadCount, groupSize, groupCount, 512 * groupCount, Integer.MAX_VALUE, maxIdlePolls));
         try (EventLoop loop = new EventLoop(directory, EventLoop.Options.BLOCKING)) {

@@ -18,7 +18,7 @@ public record PipelineConfig(
     public static final int MAX_USEFUL_THREAD_COUNT = 2;
 
     public static final PipelineConfig SINGLE_THREAD =
-            new PipelineConfig(1, 128, 4, 32 * 1024, Integer.MAX_VALUE, 4_000);
+            new PipelineConfig(1, 64, 8, 32 * 1024, Integer.MAX_VALUE, 4_000);
 
     /** A simulated task is atomic, so it is short, and the seed decides where it falls among the match thread's steps. */
     public static final PipelineConfig SIMULATION = new PipelineConfig(MAX_THREAD_COUNT, 3, 8, 256, 5, 1);

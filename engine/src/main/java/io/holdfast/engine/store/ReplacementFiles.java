@@ -56,7 +56,8 @@ final class ReplacementFiles {
     }
 
     boolean isCompressed(long segmentIndex) {
-        return SegmentFormat.isCompressed(getPath(segmentIndex));
+        FileExtent replacement = findReplacement(segmentIndex);
+        return replacement != null && SegmentFormat.isCompressed(replacement.path());
     }
 
     String getPath(long segmentIndex) {

@@ -43,6 +43,10 @@ public final class AttributeMerger {
         if (request.isEmpty() || order.isEmpty()) {
             return request.isEmpty() ? order : request;
         }
+        // This is the acknowledgement of each new order.
+        if (request.hasSameValue(order) && version.isAtLeast(ClusterVersion.V5)) {
+            return request;
+        }
         int requestStart = findEntry(request, AttributeFormat.SEPARATOR_TAG, 0);
         int orderStart = findEntry(order, AttributeFormat.SEPARATOR_TAG, 0);
         merged.clear();

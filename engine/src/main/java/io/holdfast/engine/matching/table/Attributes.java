@@ -73,6 +73,11 @@ public final class Attributes {
         Arrays.fill(field, getFieldLength(), getFieldLength() + AttributePool.DATA_SIZE, (byte) 0);
     }
 
+    /** Requires that neither is empty. */
+    boolean hasSameValue(Attributes other) {
+        return Arrays.equals(field, 0, getFieldLength(), other.field, 0, other.getFieldLength());
+    }
+
     public int getFieldLength() {
         return LENGTH_SIZE + length;
     }
