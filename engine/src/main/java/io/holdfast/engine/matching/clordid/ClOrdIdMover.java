@@ -91,7 +91,7 @@ public final class ClOrdIdMover {
         // A candidate may name the handle that this text had before, which another use of it may take now.
         index.invalidateCandidates();
         int clOrdId = evicted.use == Use.IN_USE
-                ? clOrdIds.addClOrdId(sessionId, evicted.text, hash, order)
+                ? clOrdIds.restoreClOrdId(sessionId, evicted.text, hash, order)
                 : clOrdIds.addReusableClOrdId(sessionId, evicted.text, hash, order);
         if (evicted.use == Use.HIDDEN) {
             clOrdIds.removeFromIndex(clOrdId);

@@ -120,7 +120,7 @@ public final class ClOrdIds {
         return index.findHandle(hash, hasLookupKey);
     }
 
-    /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. */
+    /** Stores an unused ClOrdID, which leads to {@code order} unless that is 0, and returns its handle. The history must have no record with its text. */
     public int addClOrdId(int sessionId, Text text, int hash, int order) {
         boolean isSoleUse = version.isAtLeast(ClusterVersion.V5)
                 && (!index.mayContain(hash) || findAmongCandidates(sessionId, text, toReusableHash(hash)) == 0);
@@ -138,8 +138,16 @@ public final class ClOrdIds {
         return storeClOrdId(sessionId, text, toReusableHash(hash), order);
     }
 
-    /** Tells, without a lookup, that {@code clOrdId} is in use and that no reusable one has its text. False means nothing. */
-    boolean isSoleUse(int clOrdId) {
+    /** Like {@link #addClOrdId}, for one from the history, which may still hold a reusable one with its text. */
+    int restoreClOrdId(int sessionId, Text text, int hash, int order) {
+        return storeClOrdId(sessionId, text, hash, order);
+    }
+
+    /**
+     * Tells, without a lookup, that {@code clOrdId} is in use and that neither the state nor the history has a reusable one with its
+     * text. False means nothing.
+     */
+    public boolean isSoleUse(int clOrdId) {
         return texts.isMarked(clOrdId);
     }
 

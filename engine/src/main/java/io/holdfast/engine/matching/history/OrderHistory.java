@@ -127,7 +127,7 @@ public final class OrderHistory {
                 && (!clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
                         || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
                 && (!request.isAmendment()
-                        || namesOrderInState(request)
+                        || isOrigClOrdIdResolved(request)
                         || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
                 && (request.type == RequestType.STATUS
                         || !request.origClOrdId.isEmpty()
@@ -135,14 +135,17 @@ public final class OrderHistory {
                 && restoreOrderId(request.noticeOrderId, sessionId);
     }
 
-    /** A request in order then looks for no reusable ClOrdID of that text, which is all that the history could hold. */
-    private boolean namesOrderInState(Request request) {
-        if (request.isHeld || request.isPossDup || request.maxOrderId != Long.MAX_VALUE) {
-            return false;
-        }
+    /** The history can only add a reusable ClOrdID to one in the state, and a request in order looks for none if that leads to an order. */
+    private boolean isOrigClOrdIdResolved(Request request) {
         ClOrdIds clOrdIds = state.clOrdIds();
         int clOrdId = clOrdIds.findClOrdId(request.sessionId, request.origClOrdId, request.origClOrdIdHash);
-        return clOrdIds.getOrder(clOrdId) != 0 && !clOrdIds.isReleased(clOrdId);
+        return clOrdId != 0
+                && (clOrdIds.isSoleUse(clOrdId)
+                        || (!request.isHeld
+                                && !request.isPossDup
+                                && request.maxOrderId == Long.MAX_VALUE
+                                && clOrdIds.getOrder(clOrdId) != 0
+                                && !clOrdIds.isReleased(clOrdId)));
     }
 
     /** Starts the reads for the ClOrdIDs of a later request. Requires a history that is not loading, as the next three do. */
