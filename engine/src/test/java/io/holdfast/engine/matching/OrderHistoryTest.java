@@ -48,7 +48,7 @@ class OrderHistoryTest {
                     : drawAction(random, generator, hasDeepBooks, keeping.engine.getLastOrderId());
             List.of(keeping, evicting, restarting).forEach(action);
             if (step > activationStep && step % 200 == 0) {
-                int level = Math.floorMod(seed + step / 200 * 5, OrderHistory.MAX_EVICTION_LEVEL + 1);
+                int level = Math.floorMod(seed + step / 200 * 5L, OrderHistory.MAX_EVICTION_LEVEL + 1);
                 List.of(evicting, restarting)
                         .forEach(fixture -> fixture.engine.getHistory().setEvictionLevel(level));
             }
