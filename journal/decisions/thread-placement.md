@@ -74,6 +74,17 @@ minimum timeout of 3 ms instead of 5, and a generator with five threads instead 
 | Median window without a fault | 18, 16, 14 | 5.4, 4.1, 4.9 |
 | Median pause | 25, 21, 18 | 16, 13, 12 |
 
+## A snapshot looked like contention
+
+The flight recorder showed the leader's loops waiting 8 to 16 ms for a core, and four matchers had logged that the host was short of CPU. The count of
+runnable threads includes those that queue on the three background cores, where the compressors run, and now also the 17 recorders. Over 42 s its
+10th, 50th and 90th percentiles were 0.97, 1.28 and 1.88 per core, while 2.2, 3.1 and 4.3 cores were idle. So that signal now also needs under half an idle core.
+
+| one run each at 150,000 requests/s | nodes that released the sets | p50 | steal time, % |
+| --- | --- | --- | --- |
+| Before, twice, with the order history off | 4 of 5 matchers | 4.0 and 3.3 | 1.2 and 1.4 |
+| After, with it on | None | 2.5 | 0.5 |
+
 ## What is left
 
 A block trace showed the one disk busy for 85% of the time. About 38 requests a second took 1 to 5 ms, of every kind in

@@ -12,6 +12,9 @@ final class PlacementPolicy {
     /** A spinning loop may keep its core while the log writers wait for theirs. */
     private static final double MAX_RUNNABLE_THREADS_PER_CORE = 1.1;
 
+    /** With more idle cores, the runnable threads are only those that queue on the background cores, as during a snapshot. */
+    private static final double MAX_CONTENDED_IDLE_CORES = 0.5;
+
     /** A restart or the recovery from an outage oversubscribes the machine for a shorter time. */
     private static final int MAX_DELAYED_SAMPLE_COUNT = 8;
 
@@ -34,8 +37,8 @@ final class PlacementPolicy {
     private int remainingBackoffCount;
     private int nextBackoffCount = MIN_BACKOFF_SAMPLE_COUNT;
 
-    /** Takes the loop thread's time on a core and in a run queue since the previous sample, and the host's present load. */
-    State addSample(long runningNs, long runQueueNs, double runnableThreadsPerCore) {
+    /** Takes the loop thread's time on a core and in a run queue since the previous sample, and the host's load. */
+    State addSample(long runningNs, long runQueueNs, double runnableThreadsPerCore, double idleCores) {
         if (remainingBackoffCount > 0) {
             remainingBackoffCount--;
             return State.CONTENDED;
@@ -43,7 +46,8 @@ final class PlacementPolicy {
         boolean isBusy = runningNs + runQueueNs > MIN_BUSY_SHARE * SAMPLE_INTERVAL_NS;
         boolean isDelayed = isBusy
                 && (runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS
-                        || runnableThreadsPerCore > MAX_RUNNABLE_THREADS_PER_CORE);
+                        || (runnableThreadsPerCore > MAX_RUNNABLE_THREADS_PER_CORE
+                                && idleCores < MAX_CONTENDED_IDLE_CORES));
         delayedSampleCount = Math.max(0, delayedSampleCount + (isDelayed ? 1 : -1));
         if (delayedSampleCount > MAX_DELAYED_SAMPLE_COUNT) {
             delayedSampleCount = MAX_DELAYED_SAMPLE_COUNT - 1;

@@ -6,12 +6,12 @@ import io.holdfast.config.MatcherConfig;
 import io.holdfast.control.Polling;
 import io.holdfast.node.PlacementPolicy.State;
 import io.holdfast.node.flight.ThreadNames;
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPlacement {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
     private static final File THREAD_DIRECTORY = new File("/proc/self/task");
+    private static final long NANOS_PER_TICK = 10_000_000;
 
     private final Path statisticsFile;
     private final Consumer<State> listener;
@@ -95,7 +96,9 @@ public final class ThreadPlacement {
                 long[] totalsNs = readStatisticsNs();
                 // One gateway alone would free too little by giving up its core.
                 double load = gatewayCount > 1 ? (double) countRunnableThreads() / Math.max(1, allCores.size()) : 0;
-                State newState = policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1], load);
+                double idleCores = (double) (totalsNs[2] - previousNs[2]) / PlacementPolicy.SAMPLE_INTERVAL_NS;
+                State newState =
+                        policy.addSample(totalsNs[0] - previousNs[0], totalsNs[1] - previousNs[1], load, idleCores);
                 if (newState == State.DEDICATED && coreSets.isPresent() && !isDeferred.getAsBoolean()) {
                     placeNewThreads(coreSets.get()::selectCores);
                 } else if (!placedThreadIds.isEmpty()) {
@@ -117,11 +120,18 @@ public final class ThreadPlacement {
         }
     }
 
-    /** Returns the loop thread's total time on a core and in a run queue. */
+    /** Returns the loop thread's total time on a core and in a run queue, and the total idle time of the host's cores. */
     private long[] readStatisticsNs() throws IOException {
-        return Arrays.stream(Files.readString(statisticsFile).split(" "), 0, 2)
-                .mapToLong(Long::parseLong)
-                .toArray();
+        String[] threadTimesNs = Files.readString(statisticsFile).split(" ", -1);
+        try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
+            // The fields are: cpu, user, nice, system, idle, iowait.
+            String[] hostTicks = reader.readLine().split(" +", -1);
+            return new long[] {
+                Long.parseLong(threadTimesNs[0]),
+                Long.parseLong(threadTimesNs[1]),
+                (Long.parseLong(hostTicks[4]) + Long.parseLong(hostTicks[5])) * NANOS_PER_TICK
+            };
+        }
     }
 
     private static int countRunnableThreads() throws IOException {

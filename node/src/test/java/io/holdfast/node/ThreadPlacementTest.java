@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class ThreadPlacementTest {
     private final PlacementPolicy policy = new PlacementPolicy();
     private double runnableThreadsPerCore = 0.9;
+    private double idleCores;
 
     @Test
     void dividesOnlyTheAllowedCores() {
@@ -71,12 +72,21 @@ class ThreadPlacementTest {
         assertThat(addSamples(9, 1, 0)).endsWith(State.DEDICATED, State.CONTENDED);
     }
 
+    @Test
+    void keepsCoresWhileThreadsQueueOnlyOnTheBackgroundCores() {
+        runnableThreadsPerCore = 1.3;
+        idleCores = 2;
+
+        assertThat(addSamples(40, 1, 0)).containsOnly(State.DEDICATED);
+    }
+
     private List<State> addSamples(int sampleCount, double runningShare, double runQueueShare) {
         return IntStream.range(0, sampleCount)
                 .mapToObj(_ -> policy.addSample(
                         (long) (runningShare * SAMPLE_INTERVAL_NS),
                         (long) (runQueueShare * SAMPLE_INTERVAL_NS),
-                        runnableThreadsPerCore))
+                        runnableThreadsPerCore,
+                        idleCores))
                 .toList();
     }
 
