@@ -46,6 +46,8 @@ public interface ReplicaView {
     /** Tells whether this replica's measurements still contain a pause of its own. */
     boolean isResuming(long nowNs);
 
+    long getSnapshotIndex();
+
     boolean isSnapshotDue();
 
     boolean isWritingSnapshot();

@@ -100,9 +100,11 @@ final class SnapshotTurns {
         return false;
     }
 
-    /** The leader is last, so that its successor has none due. */
+    /** The oldest snapshot is first, so that no follower starves. The leader is last, so that its successor has none due. */
     private boolean precedesThisReplica(MemberView peer) {
-        return replica.isLeading()
-                || (peer.getLeaderIndex() != peer.getIndex() && peer.getIndex() < replica.getIndex());
+        boolean isOlder = peer.getSnapshotIndex() == replica.getSnapshotIndex()
+                ? peer.getIndex() < replica.getIndex()
+                : peer.getSnapshotIndex() < replica.getSnapshotIndex();
+        return replica.isLeading() || (peer.getLeaderIndex() != peer.getIndex() && isOlder);
     }
 }

@@ -112,6 +112,11 @@ final class LeadershipInput implements ReplicaView {
     }
 
     @Override
+    public long getSnapshotIndex() {
+        return replica.log.getSnapshot().index();
+    }
+
+    @Override
     public boolean isSnapshotDue() {
         return snapshots.isSnapshotDue();
     }

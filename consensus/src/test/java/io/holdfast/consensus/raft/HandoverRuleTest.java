@@ -10,6 +10,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -162,6 +163,21 @@ class HandoverRuleTest {
 
         assertThat(cluster.getLog(leader).getTransferCount(TransferReason.SNAPSHOT))
                 .isOne();
+    }
+
+    @Test
+    void givesEveryFollowerASnapshotTurnWhileAllAreDue() {
+        List<RaftLog> followers = IntStream.range(1, memberCount)
+                .mapToObj(offset -> cluster.getLog(cluster.findFollower(offset)))
+                .toList();
+        long startIndex = cluster.getLog(leader).getCommitIndex();
+
+        for (int step = 0; step < 300; step++) {
+            followers.forEach(RaftLog::requestSnapshot);
+            cluster.runFor(MS);
+        }
+
+        assertThat(followers).allMatch(follower -> follower.getSnapshotIndex() >= startIndex);
     }
 
     @Test
