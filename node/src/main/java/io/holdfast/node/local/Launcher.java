@@ -27,7 +27,11 @@ public final class Launcher {
 
     /** Like {@link #createProcess}, in a session of its own, so that Ctrl-C or a closed terminal does not reach it. */
     public static ProcessBuilder createDetachedProcess(List<String> arguments) {
-        ProcessBuilder builder = createProcess(arguments);
+        return detachProcess(createProcess(arguments));
+    }
+
+    /** Makes {@code builder} start its process in a session of its own. */
+    public static ProcessBuilder detachProcess(ProcessBuilder builder) {
         builder.command()
                 .addFirst(Stream.of("/usr/bin/setsid", "/bin/setsid")
                         .filter(path -> Files.isExecutable(Path.of(path)))

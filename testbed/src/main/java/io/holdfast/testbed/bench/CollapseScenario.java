@@ -36,8 +36,7 @@ final class CollapseScenario {
             List<LatencyWindow> windows = new ArrayList<>();
             bench.getFaultFiles()
                     .replaceFaults(cluster.listMatchers(), MachineFaults.NONE.withSyncJitter(MAX_SYNC_JITTER));
-            try (CpuContention contention = new CpuContention()) {
-                contention.startThreads(CONTENDED_CPU_SHARE);
+            try (CpuContention _ = new CpuContention(CONTENDED_CPU_SHARE)) {
                 Polling.sleepFor(NORMAL_TIME);
                 for (int count = 0; count < PAUSE_COUNT; count++) {
                     steps.runStep(PAUSE, recoveryTime, () -> pauseLeader(cluster));

@@ -26,8 +26,7 @@ final class LoadScenarios {
     static void runBusyHost(Bench bench, Figures figures) {
         LoadOptions.Builder plan = bench.planLoad(bench.options.duration);
         Measurement measurement = bench.measureLoad(figures, plan, steps -> {
-            try (CpuContention contention = new CpuContention()) {
-                contention.startThreads(CONTENDED_CPU_SHARE);
+            try (CpuContention _ = new CpuContention(CONTENDED_CPU_SHARE)) {
                 steps.waitUntilLoadEnds();
             }
         });
