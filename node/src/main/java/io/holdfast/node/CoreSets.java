@@ -12,7 +12,8 @@ record CoreSets(List<Integer> backgroundCores, List<Integer> loopCores, List<Int
     /** The names that Linux shows. A node's main thread keeps that of the launcher. */
     private static final Pattern LOOP_THREAD_NAME = Pattern.compile("java|consensus|gateway-io|engine-stage.*");
 
-    private static final String LOG_WRITER_THREAD_NAME = "raft-writer";
+    /** The JVM's thread runs for microseconds, but all others wait for it in a safepoint. */
+    private static final Pattern LOG_WRITER_THREAD_NAME = Pattern.compile("raft-writer|VM Thread");
     /** The leader and its successor run their child loops on threads of their own. */
     private static final int UNSHARED_MATCHER_COUNT = 2;
 
@@ -37,7 +38,7 @@ record CoreSets(List<Integer> backgroundCores, List<Integer> loopCores, List<Int
     }
 
     List<Integer> selectCores(String threadName) {
-        if (threadName.equals(LOG_WRITER_THREAD_NAME)) {
+        if (LOG_WRITER_THREAD_NAME.matcher(threadName).matches()) {
             return logWriterCores;
         }
         return LOOP_THREAD_NAME.matcher(threadName).matches() ? loopCores : backgroundCores;

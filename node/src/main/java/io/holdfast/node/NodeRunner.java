@@ -15,6 +15,7 @@ import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.NodeStoppedException;
 import io.holdfast.platform.logging.Logging;
+import io.holdfast.protocol.sbe.NodeState;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -149,7 +150,9 @@ final class NodeRunner {
         ThreadPlacement.startPlacing(
                 config,
                 host,
-                node.isPlacementDeferred(),
+                // On the background cores, the compiler would keep a replay slower than the load.
+                () -> node.isPlacementDeferred().getAsBoolean()
+                        || (isMatcher && node.metrics().getNodeState() == NodeState.RECOVERING),
                 state -> loop.execute(() -> {
                     boolean isContended = state == PlacementPolicy.State.CONTENDED;
                     gauge.setValue(isContended ? 1 : 0);

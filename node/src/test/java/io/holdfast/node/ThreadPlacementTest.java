@@ -22,6 +22,7 @@ class ThreadPlacementTest {
         assertThat(sets.selectCores("C2 CompilerThre")).containsExactly(8, 9);
         assertThat(sets.selectCores("consensus")).containsExactly(10, 11, 20, 21, 22);
         assertThat(sets.selectCores("raft-writer")).containsExactly(23);
+        assertThat(sets.selectCores("VM Thread")).containsExactly(23);
     }
 
     @Test
