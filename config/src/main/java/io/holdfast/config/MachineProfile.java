@@ -19,11 +19,11 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** Under a backlog: the match thread, and the others together. */
     private static final int BUSY_THREADS_PER_MATCHER = 2;
 
-    /** For spinning nodes that share a host. A network's jitter would keep the timeout above it. */
-    private static final Duration LOOPBACK_FAILURE_TIMEOUT = Duration.ofMillis(3);
-
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
-    private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(5);
+
+    /** A crash needs no timeout, and a lower one causes elections without a fault. See journal/decisions/failure-detector.md. */
+    private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(8);
+
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);
 
@@ -76,9 +76,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     /** On shared cores a healthy leader is silent for as long as the scheduler runs the other nodes. */
     public Duration getMinFailureTimeout() {
         if (hasCorePerNode()) {
-            return nodesPerHost > 2 && hasCoresForMatcherThreads()
-                    ? LOOPBACK_FAILURE_TIMEOUT
-                    : DEDICATED_FAILURE_TIMEOUT;
+            return DEDICATED_FAILURE_TIMEOUT;
         }
         Duration timeout =
                 SHARED_FAILURE_TIMEOUT_PER_NODE.multipliedBy(nodesPerHost).dividedBy(coreCount);
