@@ -66,6 +66,8 @@
       <validValue name="IMMEDIATE_OR_CANCEL">2</validValue>
       <validValue name="FILL_OR_KILL">3</validValue>
       <validValue name="UNCHANGED" sinceVersion="2">4</validValue>
+      <validValue name="AT_THE_OPENING" sinceVersion="5">5</validValue>
+      <validValue name="AT_THE_CLOSE" sinceVersion="5">6</validValue>
     </enum>
     <!-- ExecutionReport, OrderCancelReject, OrderMassCancelReport, or a message on no order, which its requestType selects. -->
     <enum name="ReportKind" encodingType="uint8">

@@ -8,7 +8,6 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
-import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
 
 /**
@@ -73,16 +72,23 @@ final class ExpiryMatcher {
     private void addOrder() {
         firstOrderId = Math.min(firstOrderId, report.orderId());
         lastOrderId = Math.max(lastOrderId, report.orderId());
-        openDayOrderCount += report.timeInForce() == TimeInForce.DAY ? 1 : 0;
+        openDayOrderCount += isDayOrder() ? 1 : 0;
     }
 
     /** Returns true if the report ends a day order of the date. */
     private boolean removeOrderIfFinished() {
         boolean isFinished = report.orderId() >= firstOrderId
                 && report.orderId() <= lastOrderId
-                && report.timeInForce() == TimeInForce.DAY
+                && isDayOrder()
                 && report.leavesQuantity() == 0;
         openDayOrderCount -= isFinished ? 1 : 0;
         return isFinished;
+    }
+
+    private boolean isDayOrder() {
+        return switch (report.timeInForce()) {
+            case DAY, AT_THE_OPENING, AT_THE_CLOSE -> true;
+            default -> false;
+        };
     }
 }

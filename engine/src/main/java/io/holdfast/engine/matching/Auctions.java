@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.AuctionOnlyOrders;
 import io.holdfast.engine.matching.book.AuctionTable;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.report.ReportWriter;
@@ -8,6 +9,7 @@ import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class Auctions {
     private final MatchingState state;
     private final AuctionTable table;
     private final StatusPublisher statusPublisher;
+    private final OrderMatcher matcher;
     private final ReportWriter reports;
     private final Uncrosser uncrosser;
     private final AuctionPricer indicationPricer;
@@ -37,8 +40,6 @@ public final class Auctions {
 
     /** Of the auctions that are not halted. */
     private final NavigableSet<AuctionEnd> ends = new TreeSet<>();
-
-    private int auctionCount;
 
     // Progress in the unfinished command.
     private int currentIndex;
@@ -58,6 +59,7 @@ public final class Auctions {
         this.state = state;
         this.table = state.auctionTable;
         this.statusPublisher = statusPublisher;
+        this.matcher = matcher;
         this.reports = reports;
         this.maxVisitsPerInstrument = maxVisitsPerInstrument;
         uncrosser = new Uncrosser(state, closer, matcher);
@@ -67,9 +69,21 @@ public final class Auctions {
         }
     }
 
-    /** Includes the halted ones. */
-    public boolean hasAuctions() {
-        return auctionCount != 0;
+    /** Tells whether there may be resting orders that the feed omits: market orders and parked ones. */
+    boolean mayHaveInvisibleOrders() {
+        return IntStream.rangeClosed(1, state.instruments.getCount())
+                .anyMatch(index -> table.getKind(index) != AuctionKind.NONE
+                        || AuctionOnlyOrders.KINDS.stream()
+                                .anyMatch(kind -> state.auctionOnlyOrders.mayHaveOrders(index, kind)));
+    }
+
+    /** Every order at the opening or at the close has expired. */
+    void closeDay() {
+        for (int index = 1; index <= state.instruments.getCount(); index++) {
+            for (AuctionKind kind : AuctionOnlyOrders.KINDS) {
+                state.auctionOnlyOrders.clearList(index, kind);
+            }
+        }
     }
 
     public boolean hasRunningAuctions() {
@@ -205,11 +219,27 @@ public final class Auctions {
     private void changePhase(int instrumentIndex, boolean isHalted, AuctionKind kind, long endTimeNs) {
         Instrument previous = state.instruments.getInstrument(instrumentIndex);
         untrackAuction(previous);
+        boolean isNewKind = kind != table.getKind(instrumentIndex);
         if (previous.isInAuction() || kind != AuctionKind.NONE) {
             table.setAuction(instrumentIndex, kind, endTimeNs);
             state.depthIndex.dropDepths(instrumentIndex);
         }
-        publishInstrument(previous, state.instruments.updatePhase(instrumentIndex, isHalted));
+        Instrument current = state.instruments.updatePhase(instrumentIndex, isHalted);
+        publishInstrument(previous, current);
+        if (isNewKind
+                && AuctionOnlyOrders.KINDS.contains(kind)
+                && state.auctionOnlyOrders.mayHaveOrders(instrumentIndex, kind)) {
+            state.auctionOnlyOrders.listOrders(instrumentIndex, kind).forEachInt(order -> unparkOrder(order, current));
+        }
+    }
+
+    /** One whose price a new tick size has made invalid stays parked until the uncross cancels it. */
+    private void unparkOrder(int order, Instrument instrument) {
+        if (!state.orders.isInLevel(order)
+                && !state.isCancelled(order)
+                && state.orders.getPrice(order) % instrument.tickSize() == 0) {
+            matcher.restInAuction(state.orders.getSessionId(order), order);
+        }
     }
 
     private void publishInstrument(@Nullable Instrument previous, Instrument current) {
@@ -224,17 +254,13 @@ public final class Auctions {
     }
 
     private void trackAuction(Instrument instrument) {
-        if (instrument.isInAuction()) {
-            auctionCount++;
-            if (!instrument.halted()) {
-                ends.add(new AuctionEnd(table.getEndTimeNs(instrument.index()), instrument.index()));
-            }
+        if (instrument.isInAuction() && !instrument.halted()) {
+            ends.add(new AuctionEnd(table.getEndTimeNs(instrument.index()), instrument.index()));
         }
     }
 
     private void untrackAuction(Instrument instrument) {
         if (instrument.isInAuction()) {
-            auctionCount--;
             ends.remove(new AuctionEnd(table.getEndTimeNs(instrument.index()), instrument.index()));
         }
     }

@@ -141,7 +141,7 @@ public final class MatchingEngine {
                 state.instruments,
                 state.books,
                 state.barriers,
-                () -> sweeps.hasWork() || auctions.hasAuctions());
+                () -> sweeps.hasWork() || auctions.mayHaveInvisibleOrders());
         tradeCanceller = new TradeCanceller(memory, state, closer, reports);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
@@ -482,6 +482,7 @@ public final class MatchingEngine {
         state.counters.startNextDay();
         state.history.closeDay(state.policies.getSessionCount());
         state.instruments.closeDay();
+        auctions.closeDay();
         tradeCanceller.closeDay();
         state.bookEvents.onDayClosed();
         state.heldCancelTargets.dropIndexes();

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.AuctionOnlyOrders;
 import io.holdfast.engine.matching.book.AuctionTable;
 import io.holdfast.engine.matching.book.DepthIndex;
 import io.holdfast.engine.matching.book.Instruments;
@@ -54,6 +55,7 @@ final class MatchingState {
     final PriceBands bands;
     final StaticBands staticBands;
     final AuctionTable auctionTable;
+    final AuctionOnlyOrders auctionOnlyOrders;
     final StatusSubscriptions subscriptions;
     final Instruments instruments;
     final Orders orders;
@@ -95,6 +97,7 @@ final class MatchingState {
         rules = new MatchingRules(new ActiveVersion(memory));
         attributes = new AttributePool(memory, "matching.attributes");
         orders = new Orders(memory, clOrdIdTexts, texts, attributes);
+        auctionOnlyOrders = new AuctionOnlyOrders(memory, orders);
         clOrdIdChains = new ClOrdIdChains(memory, clOrdIdTexts, orders);
         positions = new RequestPositions(memory, orders);
         clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders, counters);

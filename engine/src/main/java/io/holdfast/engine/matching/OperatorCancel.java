@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.AuctionOnlyOrders;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
 import java.util.BitSet;
 
@@ -57,6 +59,9 @@ public final class OperatorCancel {
                 visitOrder(order);
                 order = walksBooks ? state.books.getNextOrder(book, Long.MAX_VALUE, order) : getNextOrderOfSession();
             } else if (nextListIndex == (walksBooks ? 2 : state.policies.getSessionCount())) {
+                if (walksBooks) {
+                    visitParkedOrders();
+                }
                 return true;
             } else if (walksBooks) {
                 book = state.instruments.getInstrument(filter.instrumentIndex()).getBook(nextListIndex++ == 0);
@@ -66,6 +71,14 @@ public final class OperatorCancel {
             }
         }
         return false;
+    }
+
+    private void visitParkedOrders() {
+        for (AuctionKind kind : AuctionOnlyOrders.KINDS) {
+            state.auctionOnlyOrders
+                    .listOrders(filter.instrumentIndex(), kind)
+                    .forEachInt(candidate -> visitOrder(state.orders.isInLevel(candidate) ? 0 : candidate));
+        }
     }
 
     private void startSession(int sessionId) {

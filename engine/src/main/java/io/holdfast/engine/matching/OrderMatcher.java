@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.TradeFields;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.function.IntConsumer;
@@ -82,6 +83,14 @@ final class OrderMatcher {
 
     /** {@code order} is open and in no book. */
     void setTaker(int sessionId, int order, Instrument instrument) {
+        AuctionKind onlyAuction = orders.getOnlyAuction(order);
+        if (onlyAuction != AuctionKind.NONE) {
+            state.auctionOnlyOrders.addOrder(order);
+            if (onlyAuction != state.auctionTable.getKind(instrument.index())) {
+                state.sessionOrders.addOrder(sessionId, order);
+                return;
+            }
+        }
         if (instrument.isInAuction()) {
             restInAuction(sessionId, order);
             return;
@@ -98,7 +107,7 @@ final class OrderMatcher {
     }
 
     /** The book may be crossed, and has no depth index meanwhile. */
-    private void restInAuction(int sessionId, int order) {
+    void restInAuction(int sessionId, int order) {
         state.sessionOrders.addOrder(sessionId, order);
         if (state.bookEvents.isVisible(order)) {
             state.bookEvents.onOrderAdded(sessionId, order);

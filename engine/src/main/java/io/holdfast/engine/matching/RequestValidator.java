@@ -7,6 +7,7 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
@@ -40,10 +41,10 @@ final class RequestValidator {
         if (request.orderType == OrderType.NONE) {
             return Reason.UNSUPPORTED_ORDER_TYPE;
         }
-        if (request.hasUnknownTimeInForce) {
+        if (request.hasUnknownTimeInForce || (request.isAuctionOnly() && !state.rules.hasAuctions())) {
             return Reason.UNSUPPORTED_TIME_IN_FORCE;
         }
-        reason = validateTerms(request, instrument);
+        reason = validateTerms(request, instrument, request.isAuctionOnly());
         if (reason != Reason.NONE || !request.isRestingOrder()) {
             return reason;
         }
@@ -107,7 +108,7 @@ final class RequestValidator {
             boolean keepsPrice = request.price == orders.getPrice(order) && state.rules.isVersion4Active();
             return keepsPrice || instrument.isValidPrice(request.price) ? Reason.NONE : Reason.INVALID_PRICE;
         }
-        Reason reason = validateTerms(request, instrument);
+        Reason reason = validateTerms(request, instrument, orders.getOnlyAuction(order) != AuctionKind.NONE);
         if (reason != Reason.NONE) {
             return reason;
         }
@@ -166,7 +167,7 @@ final class RequestValidator {
         return allowsDisabledSession || policies.isEnabled(request.sessionId) ? Reason.NONE : Reason.SESSION_DISABLED;
     }
 
-    private Reason validateTerms(Request request, Instrument instrument) {
+    private Reason validateTerms(Request request, Instrument instrument, boolean isAuctionOnly) {
         if (policies.isFirmBlocked(request.sessionId)) {
             return Reason.FIRM_BLOCKED;
         }
@@ -190,6 +191,7 @@ final class RequestValidator {
         }
         if (request.orderType == OrderType.LIMIT
                 && !instrument.isInAuction()
+                && !isAuctionOnly
                 && state.bands.isBeyondBand(instrument, request.side == FixCodes.BUY, request.price)) {
             return Reason.OUTSIDE_PRICE_BAND;
         }

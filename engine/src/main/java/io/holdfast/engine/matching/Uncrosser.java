@@ -1,10 +1,13 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.book.AuctionOnlyOrders;
 import io.holdfast.engine.matching.book.OrderBooks;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.protocol.TradeFields;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Uncrosses one book in steps. Of its progress, only the price in the {@link AuctionTable} is replicated, so an entry may end only where
@@ -19,7 +22,7 @@ final class Uncrosser {
         /** Cancels the orders whose session's notional limit forbids the price, which is then searched again. */
         LIMITING,
         TRADING,
-        /** Cancels what is left of the market orders. */
+        /** Cancels what is left of the market orders, and then of the orders at the opening or at the close. */
         CLEARING,
         FINISHED
     }
@@ -39,6 +42,10 @@ final class Uncrosser {
     private boolean isLimitingBids;
     private int nextLimitedOrder;
     private boolean hasCancelledOrder;
+
+    // The progress of CLEARING.
+    private final IntArrayList auctionOnlyOrders = new IntArrayList();
+    private int clearedCount;
 
     Uncrosser(MatchingState state, OrderCloser closer, OrderMatcher matcher) {
         this.state = state;
@@ -95,6 +102,7 @@ final class Uncrosser {
         price = pricer.getPrice();
         if (price == 0) {
             phase = Phase.CLEARING;
+            collectAuctionOnlyOrders();
         } else if (pricer.mayExceedNotionalLimit()) {
             phase = Phase.LIMITING;
             hasCancelledOrder = false;
@@ -155,9 +163,29 @@ final class Uncrosser {
         }
     }
 
+    /** Takes those of this auction, and those that an auction which it has replaced left in the book. */
+    private void collectAuctionOnlyOrders() {
+        auctionOnlyOrders.clear();
+        clearedCount = 0;
+        for (AuctionKind kind : AuctionOnlyOrders.KINDS) {
+            if (state.auctionOnlyOrders.mayHaveOrders(instrumentIndex, kind)) {
+                IntArrayList listedOrders = state.auctionOnlyOrders.listOrders(instrumentIndex, kind);
+                if (kind == state.auctionTable.getKind(instrumentIndex)) {
+                    state.auctionOnlyOrders.clearList(instrumentIndex, kind);
+                } else {
+                    listedOrders.removeIfInt(order -> !orders.isInLevel(order));
+                }
+                auctionOnlyOrders.addAll(listedOrders);
+            }
+        }
+    }
+
     private void clearNextOrder() {
         int order = books.getFirstOrder(getInstrument().bidBook(), Instrument.MARKET_ORDER_KEY);
         order = order != 0 ? order : books.getFirstOrder(getInstrument().askBook(), Instrument.MARKET_ORDER_KEY);
+        if (order == 0 && clearedCount < auctionOnlyOrders.size()) {
+            order = auctionOnlyOrders.getInt(clearedCount++);
+        }
         if (order == 0) {
             phase = Phase.FINISHED;
         } else if (closer.applyBarriers(orders.getSessionId(order), order)) {

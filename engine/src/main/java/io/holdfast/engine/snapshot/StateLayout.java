@@ -93,6 +93,9 @@ public final class StateLayout {
                 new Region(1, ClusterVersion.V5),
                 "matching.auctionSchedule matching.calendar.earlyClose matching.staticBands");
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");
+        addRegions(
+                new Region(1, ClusterVersion.V5),
+                "matching.auctionOnlyOrders.free-nodes matching.auctionOnlyOrders.lists matching.auctionOnlyOrders.nodes");
         addRegions(new Region(1, ClusterVersion.V5), """
                 history.header history.sessions history.restored history.shadowed-clordids
                 history.index history.index.pages history.index.pending

@@ -41,7 +41,7 @@ class AuctionScheduleTest {
         assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
 
         endAuctionAt(18, 20);
-        assertThat(fixture.engine.getAuctions().hasAuctions()).isFalse();
+        assertThat(fixture.engine.getAuctions().hasRunningAuctions()).isFalse();
         assertThat(fixture.engine.getAuctionSchedule().getNextStartNs()).isEqualTo(toNanos(20));
     }
 

@@ -128,6 +128,59 @@ class AuctionTest {
         assertReports(fixture.submitRequests(createSell(2, "after", 1, 20)), "after 0/0");
     }
 
+    @Test
+    void auctionOnlyOrdersTradeInTheirOwnAuctionAlone() {
+        fixture.submitRequests(
+                createBuy(0, "close", 5, 12).withTimeInForce(TimeInForce.AT_THE_CLOSE),
+                createBuy(0, "open", 5, MARKET).withTimeInForce(TimeInForce.AT_THE_OPENING));
+        assertReports(fixture.submitRequests(createSell(1, "s1", 2, 10)), "s1 0/0");
+        fixture.engine.getAuctions().startAuction(1, AuctionKind.VOLATILITY, 0);
+        assertThat(fixture.uncrossBook()).isEmpty();
+        fixture.restoreFromSnapshot();
+
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        assertReports(fixture.uncrossBook(), "open F/1 2@10", "s1 F/2 2@10", "open 4/4 UNFILLED_REMAINDER");
+
+        fixture.submitRequests(createSell(1, "s2", 3, 11));
+        fixture.setPhase(InstrumentPhase.CLOSING_AUCTION);
+        fixture.submitRequests(
+                createBuy(2, "late", 1, 5).withTimeInForce(TimeInForce.AT_THE_CLOSE),
+                createBuy(2, "next", 1, 20).withTimeInForce(TimeInForce.AT_THE_OPENING));
+        assertReports(
+                fixture.uncrossBook(),
+                "close F/1 3@12",
+                "s2 F/2 3@12",
+                "close 4/4 UNFILLED_REMAINDER",
+                "late 4/4 UNFILLED_REMAINDER");
+        fixture.engine.closeDay();
+        assertReports(fixture.finishBackgroundWork(), "next C/C END_OF_DAY");
+    }
+
+    @Test
+    void parkedOrdersAreReplacedAndCancelledLikeOthers() {
+        for (String clOrdId : List.of("a", "b", "c", "d")) {
+            fixture.submitRequests(
+                    createBuy(clOrdId.equals("d") ? 2 : 0, clOrdId, 5, 10).withTimeInForce(TimeInForce.AT_THE_CLOSE));
+        }
+        assertReports(
+                fixture.submitRequests(
+                        createReplace(0, "a2", "a", 6, 10),
+                        createReplace(0, "b2", "b", 4, 10).withTimeInForce(TimeInForce.AT_THE_CLOSE),
+                        createReplace(0, "c2", "c", 4, 10).withTimeInForce(TimeInForce.DAY),
+                        createCancel(0, "c3", "c")),
+                "a2 5/0",
+                "b2 5/0",
+                "CANCEL_REJECT c2 8/0 TIME_IN_FORCE_MISMATCH",
+                "c3 4/4");
+        assertThat(SupervisionTest.cancelOrders(fixture, new OrderFilter(2, OrderFilter.ANY_ID, 1, 0), 1))
+                .isEqualTo(1);
+        fixture.submitRequests(createSell(1, "s", 20, 10));
+        fixture.setPhase(InstrumentPhase.CLOSING_AUCTION);
+
+        assertReports(
+                fixture.uncrossBook(), "b2 F/2 4@10", "s F/1 4@10", "a2 F/2 6@10", "s F/1 6@10", "d 4/4 OPERATOR");
+    }
+
     /** Each round starts from the book and the last price of the one before. Some cancels are not yet reported at the uncross. */
     @Property(seed = "41", tries = 1500, shrinking = ShrinkingMode.OFF)
     void choosesThePriceOfTheRulesAndLeavesNoCrossedBook(@ForAll long seed) {

@@ -66,7 +66,7 @@ class StaticBandTest {
                 "low 0/0",
                 "low 4/4 UNFILLED_REMAINDER");
 
-        assertThat(fixture.engine.getAuctions().hasAuctions()).isFalse();
+        assertThat(fixture.engine.getAuctions().hasRunningAuctions()).isFalse();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
 
 /** Writes the body of an ExecutionReport. Stored values are those of FIX 4.4, and are mapped here for FIX 4.2. */
 final class ExecutionReportWriter {
@@ -42,7 +43,7 @@ final class ExecutionReportWriter {
         writer.putLong(Tags.EXEC_ID, report.execId());
         writeState(writer, execType, ordStatus, version);
         fields.writeInstrument(writer, report.side(), version);
-        writeTerms(writer, report);
+        writeTerms(writer, report, version);
         if (execType == TRADE || execType == TRADE_CANCEL) {
             writeFill(writer, report, version);
         }
@@ -146,7 +147,7 @@ final class ExecutionReportWriter {
         };
     }
 
-    private static void writeTerms(FixWriter writer, ReportDecoder report) {
+    private static void writeTerms(FixWriter writer, ReportDecoder report, FixVersion version) {
         OrderType orderType = report.orderType();
         if (orderType == OrderType.NONE) {
             return;
@@ -155,7 +156,10 @@ final class ExecutionReportWriter {
         if (report.price() != 0) {
             writer.putPrice(Tags.PRICE, report.price());
         }
-        writer.putChar(Tags.TIME_IN_FORCE, FieldValues.encodeTimeInForce(report.timeInForce()));
+        // A drop copy may speak FIX 4.2, which lacks that value.
+        if (version != FixVersion.FIX_4_2 || report.timeInForce() != TimeInForce.AT_THE_CLOSE) {
+            writer.putChar(Tags.TIME_IN_FORCE, FieldValues.encodeTimeInForce(report.timeInForce()));
+        }
     }
 
     private static void writeFill(FixWriter writer, ReportDecoder report, FixVersion version) {

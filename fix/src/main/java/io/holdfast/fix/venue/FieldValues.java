@@ -48,6 +48,8 @@ final class FieldValues {
         return switch (value) {
             case 0, '0' -> TimeInForce.DAY;
             case '1' -> TimeInForce.GOOD_TILL_CANCEL;
+            case '2' -> TimeInForce.AT_THE_OPENING;
+            case '7' -> TimeInForce.AT_THE_CLOSE;
             case '3' -> TimeInForce.IMMEDIATE_OR_CANCEL;
             case '4' -> TimeInForce.FILL_OR_KILL;
             default -> null;
@@ -57,6 +59,8 @@ final class FieldValues {
     static char encodeTimeInForce(TimeInForce timeInForce) {
         return switch (timeInForce) {
             case GOOD_TILL_CANCEL -> '1';
+            case AT_THE_OPENING -> '2';
+            case AT_THE_CLOSE -> '7';
             case IMMEDIATE_OR_CANCEL -> '3';
             case FILL_OR_KILL -> '4';
             default -> '0';

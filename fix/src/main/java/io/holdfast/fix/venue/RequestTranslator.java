@@ -191,7 +191,9 @@ public final class RequestTranslator {
         TimeInForce timeInForce = isReplace && !message.hasField(Tags.TIME_IN_FORCE)
                 ? TimeInForce.UNCHANGED
                 : FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
-        if (timeInForce == null) {
+        if (timeInForce == null
+                || (timeInForce.value() > TimeInForce.UNCHANGED.value()
+                        && clusterVersion.getAsInt() < ClusterVersion.V5)) {
             // The order type stays NONE, so the reject echoes no terms instead of a TimeInForce that was not sent.
             return Reason.UNSUPPORTED_TIME_IN_FORCE;
         }

@@ -50,6 +50,10 @@ public final class BookEvents {
     }
 
     public void onOrderReduced(int order, int leavesQuantity) {
+        if (!orders.isInLevel(order)) {
+            // It is parked.
+            return;
+        }
         countMessages(1);
         if (listener != null) {
             listener.onOrderReduced(orders.getOrderId(order), leavesQuantity);

@@ -48,6 +48,6 @@ public final class EnumTables {
     }
 
     static boolean isKnownTimeInForce(int value) {
-        return value <= TimeInForce.FILL_OR_KILL.value();
+        return value <= TimeInForce.AT_THE_CLOSE.value() && value != TimeInForce.UNCHANGED.value();
     }
 }

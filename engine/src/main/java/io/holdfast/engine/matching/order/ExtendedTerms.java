@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching.order;
 
+import io.holdfast.protocol.sbe.TimeInForce;
+
 /**
  * The terms that few orders have, and for which the order's record has no room. An absent term is 0.
  *
@@ -8,4 +10,8 @@ package io.holdfast.engine.matching.order;
  */
 public record ExtendedTerms(boolean isPostOnly, int timeInForce, int maxFloor, int minQuantity, int expireEpochDay) {
     public static final ExtendedTerms NONE = new ExtendedTerms(false, 0, 0, 0, 0);
+
+    ExtendedTerms withTimeInForce(TimeInForce newTimeInForce) {
+        return new ExtendedTerms(isPostOnly, newTimeInForce.value(), maxFloor, minQuantity, expireEpochDay);
+    }
 }

@@ -65,6 +65,10 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    public boolean hasAuctions() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();

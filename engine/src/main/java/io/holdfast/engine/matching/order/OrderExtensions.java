@@ -56,6 +56,10 @@ final class OrderExtensions {
         return records.getInt(findRecord(order), ORDER_TYPE);
     }
 
+    int getTimeInForce(int order) {
+        return records.getInt(findRecord(order), TIME_IN_FORCE);
+    }
+
     void setTerms(int order, ExtendedTerms terms) {
         int record = findRecord(order);
         records.putInt(record, IS_POST_ONLY, terms.isPostOnly() ? 1 : 0);

@@ -10,6 +10,7 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.TimeInForce;
@@ -54,7 +55,10 @@ public final class Orders extends RecordPool {
     private static final int LIMIT = OrderType.LIMIT.value();
     private static final int GOOD_TILL_CANCEL = TimeInForce.GOOD_TILL_CANCEL.value();
     private static final int FILL_OR_KILL = TimeInForce.FILL_OR_KILL.value();
-    private static final int RESTING_TIMES_IN_FORCE = 1 << TimeInForce.DAY.value() | 1 << GOOD_TILL_CANCEL;
+    private static final int RESTING_TIMES_IN_FORCE = 1 << TimeInForce.DAY.value()
+            | 1 << GOOD_TILL_CANCEL
+            | 1 << TimeInForce.AT_THE_OPENING.value()
+            | 1 << TimeInForce.AT_THE_CLOSE.value();
 
     public static final int MAX_INSTRUMENT_INDEX = -1 >>> INSTRUMENT_SHIFT;
 
@@ -86,13 +90,16 @@ public final class Orders extends RecordPool {
         int order = allocateRecord();
         int bitFields = Byte.toUnsignedInt(request.side)
                 | request.orderType.value() << ORDER_TYPE_SHIFT
-                | request.timeInForce.value() << TIME_IN_FORCE_SHIFT
+                | (request.isAuctionOnly() ? TimeInForce.DAY : request.timeInForce).value() << TIME_IN_FORCE_SHIFT
                 | OPEN_FLAG
                 | instrumentIndex << INSTRUMENT_SHIFT;
         long pointer = getRecordWritePointer(order);
         UnsafeApi.putLong(pointer + ORDER_ID, orderId);
         UnsafeApi.putInt(pointer + BIT_FIELDS, bitFields);
         setTerms(order, request);
+        if (request.isAuctionOnly() && version.isAtLeast(ClusterVersion.V5)) {
+            setExtendedTerms(order, ExtendedTerms.NONE.withTimeInForce(request.timeInForce));
+        }
         return order;
     }
 
@@ -328,19 +335,34 @@ public final class Orders extends RecordPool {
     }
 
     public int getTimeInForceValue(int order) {
-        return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK;
+        int extendedValue = hasExtendedTerms(order) ? extensions.getTimeInForce(order) : 0;
+        return extendedValue != 0 ? extendedValue : getTimeInForceBits(order);
+    }
+
+    /** Returns the kind of auction in which alone the order trades, or NONE. */
+    public AuctionKind getOnlyAuction(int order) {
+        int value = hasExtendedTerms(order) ? extensions.getTimeInForce(order) : 0;
+        if (value == TimeInForce.AT_THE_OPENING.value()) {
+            return AuctionKind.OPENING;
+        }
+        return value == TimeInForce.AT_THE_CLOSE.value() ? AuctionKind.CLOSING : AuctionKind.NONE;
+    }
+
+    /** Tells whether an open order is in a price level, or in a run that has left one. */
+    public boolean isInLevel(int order) {
+        return getLink(order, PREVIOUS_IN_LEVEL) != 0;
     }
 
     public boolean canRest(int order) {
-        return canRest(getOrderTypeValue(order), getTimeInForceValue(order));
+        return canRest(getOrderTypeValue(order), getTimeInForceBits(order));
     }
 
     public boolean isFillOrKill(int order) {
-        return getTimeInForceValue(order) == FILL_OR_KILL;
+        return getTimeInForceBits(order) == FILL_OR_KILL;
     }
 
     public boolean isGoodTillCancel(int order) {
-        return getTimeInForceValue(order) == GOOD_TILL_CANCEL;
+        return getTimeInForceBits(order) == GOOD_TILL_CANCEL;
     }
 
     public long getPrice(int order) {
@@ -454,6 +476,11 @@ public final class Orders extends RecordPool {
             setOrderTypeBits(order, extensions.getOrderType(order));
             extensions.removeOrder(order);
         }
+    }
+
+    /** An order with a TimeInForce of {@link ExtendedTerms} has the one here that ends it in the same bulk cancels. */
+    private int getTimeInForceBits(int order) {
+        return getBitFields(order) >>> TIME_IN_FORCE_SHIFT & ENUM_MASK;
     }
 
     private int getOrderTypeBits(int order) {

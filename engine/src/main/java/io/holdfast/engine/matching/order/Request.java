@@ -172,7 +172,12 @@ public final class Request {
     public boolean isRestingOrder() {
         return type == RequestType.NEW_ORDER
                 && (Orders.canRest(orderType.value(), timeInForce.value())
+                        || isAuctionOnly()
                         || (instrument != null && instrument.isInAuction() && !isImmediate()));
+    }
+
+    public boolean isAuctionOnly() {
+        return timeInForce == TimeInForce.AT_THE_OPENING || timeInForce == TimeInForce.AT_THE_CLOSE;
     }
 
     public boolean isImmediate() {
