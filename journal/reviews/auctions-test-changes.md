@@ -19,3 +19,6 @@ Model-made, by a reviewer who wrote none of the changes.
 | test | before | after | what allows it | commit |
 | --- | --- | --- | --- | --- |
 | `InstrumentIdentifiersTest` | A cancel with the right symbol and another ISIN was refused. | It is accepted. A replace, and a cancel by ISIN alone, are still refused. | "No control refuses a cancel": an order stayed live after its instrument's ISIN had changed. | Cancel an order by the ISIN that it was entered with |
+
+Model-made review: allowed by that sentence of docs/controls.md. The symbol and the ClOrdID still name the order, and a mismatch is still checked for a replace and
+for a cancel by ISIN alone.
