@@ -28,6 +28,10 @@ public final class SegmentCompressor {
     private static final long BACKLOG_SECONDS = 2;
 
     private static final long MIN_BYTES_PER_SECOND = 32 << 20;
+
+    /** For each waiting segment once there are several, because the disk budget reserves room for one. */
+    private static final long CATCH_UP_BYTES_PER_SECOND = 128 << 20;
+
     private static final long RETRY_DELAY_NS = 1_000_000_000;
     private static final int MAX_SLICES_PER_STEP = 8;
 
@@ -111,6 +115,10 @@ public final class SegmentCompressor {
     }
 
     private long computeBytesPerSecond(ReportStore current, Compression running) {
+        long waitingCount = current.countCompressibleSegments() - running.segmentIndex;
+        if (waitingCount > 1) {
+            return waitingCount * CATCH_UP_BYTES_PER_SECOND;
+        }
         long doneSize =
                 running.segmentIndex * config.segmentSize() + (running.compressedSize + running.verifiedSize) / 2;
         return Math.max(
