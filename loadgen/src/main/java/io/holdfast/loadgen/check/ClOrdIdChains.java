@@ -127,13 +127,15 @@ final class ClOrdIdChains {
             return false;
         }
         int reuseIndex = findReuseIndex(clOrdId, namingIndex);
+        // The reuse had no outcome until its local response, so no earlier reload has shown how the matchers decided.
+        int undecidedIndex = Math.max(reuseIndex, records.findLocalResponseIndex(reuseIndex, requestIndex));
         OrderState first = orders[clOrdId];
         boolean survivesClose = first != null && first.isOpen() && first.timeInForce == Codes.GOOD_TILL_CANCEL;
         return (reuseIndex != 0
                         && !survivesClose
                         && !mustBeFree(clOrdId)
                         && records.isOneConnection(reuseIndex, requestIndex)
-                        && records.mayLackReload(reuseIndex, requestIndex, requestIndex))
+                        && records.mayLackReload(undecidedIndex, requestIndex, requestIndex))
                 || IntStream.of(clOrdId, reuseIndex)
                         .anyMatch(index ->
                                 mayBeAmbiguous(history.getEvent(index, event).getOrigClOrdId(), index, requestIndex));

@@ -67,8 +67,14 @@ final class GatewayRecords {
         return message.isPendingNotice() || message.getType() == EventType.BUSINESS_REJECT;
     }
 
-    boolean hasLocalResponse(int requestIndex) {
-        return localResponseIndexes.containsKey(requestIndex);
+    boolean hasLocalResponse(int requestIndex, int limitIndex) {
+        return findLocalResponseIndex(requestIndex, limitIndex) != 0;
+    }
+
+    /** Returns the request's first notice or BusinessMessageReject if it precedes {@code limitIndex}, or 0. */
+    int findLocalResponseIndex(int requestIndex, int limitIndex) {
+        int responseIndex = localResponseIndexes.get(requestIndex);
+        return responseIndex < limitIndex ? responseIndex : 0;
     }
 
     boolean isOneConnection(int firstIndex, int lastIndex) {

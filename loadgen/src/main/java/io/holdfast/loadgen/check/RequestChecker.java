@@ -224,7 +224,8 @@ final class RequestChecker {
         long waitNs = waitEndNs - (repeatNs == 0 ? writtenNs : Math.min(repeatNs, waitEndNs));
         if (waitNs > responseTimeoutNs
                 && !venueEvents.mayDelayResponses(history.getProfile(), new Interval(writtenNs, waitEndNs))
-                && (records.hasLocalResponse(request.getIndex()) || !mayLackNotice.test(request.getIndex()))
+                && (records.hasLocalResponse(request.getIndex(), connectionEndIndex)
+                        || !mayLackNotice.test(request.getIndex()))
                 && !overlapsGatewayOutage(records.getFaultsAt(connectionEndIndex), writtenNs, waitEndNs)) {
             String description = isUnanswered ? "no response on its connection in " : "first response after ";
             findings.addViolation(ViolationKind.RESPONSE_TIMEOUT, request, description + waitNs / 1_000_000 + " ms");
