@@ -5,9 +5,20 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.control.Polling;
+import io.holdfast.control.operator.MarketClient;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,8 +81,50 @@ class SupervisionTest {
         assertThat(readHistory()).contains("call from the member", "2 orders: open -> cancelled", "market-wide halt");
     }
 
+    /** Several commands are in flight at any time, so a kill loses replies. */
+    @Test
+    void commandsTakeEffectOnceThroughALeaderKill() {
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        List<String> confirmedReasons = new CopyOnWriteArrayList<>();
+        OperatorClient client = cluster.getNodes().getClient();
+        List<CompletableFuture<Void>> operators = IntStream.range(0, 4)
+                .mapToObj(_ -> CompletableFuture.runAsync(
+                        () -> {
+                            while (isRunning.get()) {
+                                String reason = UUID.randomUUID().toString();
+                                client.commitCommand(
+                                        MarketClient.encodeSetPhase(
+                                                InstrumentPhase.HALTED, Duration.ZERO, List.of("SYM0000"), reason),
+                                        "the halt");
+                                confirmedReasons.add(reason);
+                                Polling.sleepFor(Duration.ofMillis(5));
+                            }
+                        },
+                        task -> Thread.ofPlatform().daemon().start(task)))
+                .toList();
+
+        TestCluster.waitUntil("the commands run", () -> confirmedReasons.size() > 20);
+        cluster.getNodes().killNode(cluster.findLeader());
+        int killCount = confirmedReasons.size();
+        TestCluster.waitUntil("the commands run again", () -> confirmedReasons.size() > killCount + 20);
+        isRunning.set(false);
+        operators.forEach(CompletableFuture::join);
+
+        TestCluster.waitUntil(
+                "the history has every command", () -> listRecordedReasons().containsAll(confirmedReasons));
+        assertThat(listRecordedReasons()).containsExactlyInAnyOrderElementsOf(confirmedReasons);
+    }
+
+    private List<String> listRecordedReasons() {
+        return Pattern.compile("reason='([-0-9a-f]{36})")
+                .matcher(readHistory())
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
     private String readHistory() {
-        return runCommand(cluster, "history", "commands").assertExitCode(0);
+        return runCommand(cluster, "history", "commands", "--limit", "100000").assertExitCode(0);
     }
 
     private List<String> listClOrdIds(String... options) {
