@@ -14,9 +14,18 @@ cancels are swept lazily, an outage leaves cancels overdue, and one thread appli
 | Where market orders rest | Two more lists for each instrument; level key 0 of the book | Key 0. Priority, barriers, sweeps and listings need no new code. The feed skips the price 0. |
 | How the price is found | Totals by level, kept at every order; a walk at the uncross | The walk, over the crossing orders only. Totals would cost every order a write, and would include orders that a barrier has cancelled. |
 | A huge uncross | One entry; finish it at once when a request touches the instrument; freeze the instrument between entries | The freeze, beyond 32,768 trades. The second option stalls everybody exactly for the busy instruments. Cancels stay allowed, since no control refuses one; a second price then clears what they leave crossed. The walk for the price is not split. |
+| The pace of the uncross | One entry in flight; two; no limit | Two. With one the engine idles during each commit, and without a limit every other request queues behind the whole close. |
+| Where an order at the opening or the close waits | In the book, with a flag that matching skips; outside the book until its auction | Outside (`AuctionOnlyOrders`). The matching loop needs no check. |
 | The indicative price | Every replica computes it after each change; only learners do, on the leader's command | Learners. The command adds exactly one message for each auction in its range, so the other replicas count without computing. It needs no flag on the order path. |
 | An auction trade in the order-by-order feed | OrderExecuted for both orders; for one | One. Every subscriber that adds up executions stays right. |
 | The indicative price over FIX | Further SecurityStatus messages; an entry type that a subscriber requests | The entry type, 4. SecurityStatus then means a change of phase and nothing else. |
 
 The price band does not apply in an auction, because a reopening after news or a volatility auction exists to move the price past it.
 Every trade now stores its price, also without a band, since the fourth tie-break needs it.
+
+## Result
+
+A close of 1 million orders has its last report after 1.3 to 1.6 s on warm code and after 1.9 to 2.5 s on cold code
+([figures](../../docs/performance.md#a-closing-auction)). The target of 1 s for all prices is missed. Untried: more than four gateways,
+prefetching in the uncross, a first pass that publishes all prices, and splitting the walk, which stalls everybody for 0.3 s at 1 million
+orders in one instrument.
