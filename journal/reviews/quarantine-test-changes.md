@@ -15,3 +15,4 @@ Model-made, by a reviewer who wrote none of the changes.
 | `OrderChecker` | Allowed, but **wider than its reason**. It exempts all held cancels of the session for the whole run, whatever was quarantined. The docs refuse only those of the order whose cancel was quarantined. No earlier seed changes. |
 | `RecordingChecker` | Allowed for that instrument. It also accepts 103=2 from before the quarantine, which is wider in time only. |
 | `FaultSchedule` | Allowed. The simulated operator now does what the command does, and still confirms no old disk. No assertion changes. |
+| `SimulatedFeedTest` | A subscriber of a paused learner reports `TIMEOUT` within 1,100 ms, and continues at the other. | It continues at the other within 150 ms, without a failure. A subscriber of only one learner still reports `TIMEOUT` within 1,100 ms. | Issue 39: "continues at another in 200 ms" | Replace a silent learner within 200 ms |

@@ -185,7 +185,7 @@ class SimulatedFeedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DISCONNECTED, 5", "STALE, 1000", "TIMEOUT, 1100"})
+    @CsvSource({"DISCONNECTED, 5", "STALE, 1000"})
     void subscriberContinuesAtAnotherLearnerWithoutGapOrRepeat(FeedClient.Failure failure, long maxDelayMs) {
         startLearners(4, ClusterVersion.LATEST);
         RecordingSubscriber reference = addSubscriber(0);
@@ -193,10 +193,10 @@ class SimulatedFeedTest {
         new RandomFlow(log, 4).commitEntries(100);
         waitUntil(() -> subscriber.messagesByNumber.size() > 100);
 
-        switch (failure) {
-            case DISCONNECTED -> nodes[1].killWithoutCloseDelay();
-            case STALE -> learners[1].isConnected = false;
-            default -> nodes[1].pause();
+        if (failure == FeedClient.Failure.DISCONNECTED) {
+            nodes[1].killWithoutCloseDelay();
+        } else {
+            learners[1].isConnected = false;
         }
         long failureNs = simulator.getNowNs();
         waitUntil(() -> !subscriber.failures.isEmpty());
@@ -206,6 +206,36 @@ class SimulatedFeedTest {
         assertThat(subscriber.failures).containsExactly(failure);
         assertThat(subscriber.snapshotCount).isEqualTo(1);
         assertThat(subscriber.messagesByNumber).isEqualTo(reference.messagesByNumber);
+    }
+
+    @Test
+    void subscriberLeavesSilentLearnerWithin150MsWithoutGapOrRepeat() {
+        startLearners(4, ClusterVersion.LATEST);
+        RecordingSubscriber reference = addSubscriber(0);
+        RecordingSubscriber subscriber = addSubscriber(1, 0);
+        simulator.runFor(TimeUnit.SECONDS.toNanos(2));
+        assertThat(subscriber.followedFeed).isEqualTo(createFeed(1));
+        new RandomFlow(log, 4).commitEntries(100);
+        waitUntil(() -> subscriber.messagesByNumber.size() > 100);
+
+        nodes[1].pause();
+        simulator.runFor(TimeUnit.MILLISECONDS.toNanos(150));
+
+        assertThat(subscriber.followedFeed).isEqualTo(createFeed(0));
+        waitForFeed(reference, subscriber);
+        assertThat(subscriber.snapshotCount).isEqualTo(1);
+        assertThat(subscriber.messagesByNumber).isEqualTo(reference.messagesByNumber);
+    }
+
+    @Test
+    void subscriberOfOneLearnerTimesOutWithin1100Ms() {
+        startLearners(4, ClusterVersion.LATEST);
+        RecordingSubscriber subscriber = addSubscriber(1);
+
+        nodes[1].pause();
+        simulator.runFor(TimeUnit.MILLISECONDS.toNanos(1100));
+
+        assertThat(subscriber.failures).containsExactly(FeedClient.Failure.TIMEOUT);
     }
 
     @Test

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One SoupBinTCP connection, which gets either the feed from some number on, or one snapshot. */
 final class BinaryConnection implements SubscriberSocket.InputHandler {
-    /** Shorter than SoupBinTCP's second, so that a subscriber can detect a lost learner within one. */
-    private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Shorter than SoupBinTCP's second, so that a subscriber can replace a lost learner within 200 ms. */
+    private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** More than one step of the builder appends, so that a subscriber that reads fast enough catches up. */
     private static final int MAX_BLOCKS_PER_STEP = 4;

@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * another snapshot only if no learner can continue at its position.
  */
 public final class FeedClient implements Agent {
-    /** A learner sends something four times a second. */
     public static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * A learner sends something every 50 ms. After this silence the client also logs in at the next one, and keeps whichever
+     * answers first. A killed process closes its sockets only once its memory is freed, which takes longer.
+     */
+    private static final long BACKUP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A learner may hold a login for a second. */
     private static final long LOGIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
@@ -67,8 +72,8 @@ public final class FeedClient implements Agent {
     private final Network network;
     private final List<FeedEntry> feeds;
     private final Listener listener;
-    private final UnsafeBuffer input = new UnsafeBuffer(new byte[INPUT_CAPACITY]);
     private @Nullable Attempt attempt;
+    private @Nullable Attempt backup;
     private int feedIndex;
     private int failureCount;
     private boolean wasPositionRejected;
@@ -93,6 +98,9 @@ public final class FeedClient implements Agent {
         if (attempt != null) {
             attempt.runTimers(nowNs);
         }
+        if (backup != null) {
+            backup.runTimers(nowNs);
+        }
         if (attempt == null && nowNs >= nextAttemptNs) {
             attempt = new Attempt(feeds.get(feedIndex), nowNs);
         }
@@ -113,6 +121,12 @@ public final class FeedClient implements Agent {
         }
     }
 
+    private void closeBackup() {
+        if (backup != null) {
+            backup.closeConnection();
+        }
+    }
+
     private void setPosition(FeedPosition position) {
         session = position.session();
         nextSequenceNumber = position.sequenceNumber();
@@ -123,10 +137,12 @@ public final class FeedClient implements Agent {
         private final FeedEntry feed;
         private final Connection connection;
         private final boolean isSnapshot = session.equals(SoupPackets.SNAPSHOT_SESSION);
+        private final UnsafeBuffer input = new UnsafeBuffer(new byte[INPUT_CAPACITY]);
         private DirectBuffer output;
         private int outputOffset;
         private int inputLength;
         private long deadlineNs;
+        private long backupDueNs = Long.MAX_VALUE;
         private long nextHeartbeatNs = Long.MAX_VALUE;
         private @Nullable FeedPosition snapshotPosition;
         private boolean isFollowing;
@@ -159,7 +175,12 @@ public final class FeedClient implements Agent {
             if (byteCount < 0) {
                 failAttempt(Failure.DISCONNECTED);
             } else if (byteCount > 0) {
-                deadlineNs = environment.getClock().getNanoTime() + SILENCE_TIMEOUT_NS;
+                long nowNs = environment.getClock().getNanoTime();
+                deadlineNs = nowNs + SILENCE_TIMEOUT_NS;
+                backupDueNs = nowNs + BACKUP_DELAY_NS;
+                if (this.equals(attempt)) {
+                    closeBackup();
+                }
                 inputLength += byteCount;
                 handlePackets();
             }
@@ -168,6 +189,9 @@ public final class FeedClient implements Agent {
         void runTimers(long nowNs) {
             if (nowNs >= deadlineNs) {
                 failAttempt(Failure.TIMEOUT);
+            } else if (nowNs >= backupDueNs && isFollowing && feeds.size() > 1) {
+                backupDueNs = Long.MAX_VALUE;
+                backup = new Attempt(feeds.get((feedIndex + 1) % feeds.size()), nowNs);
             } else if (nowNs >= nextHeartbeatNs && outputOffset == output.capacity()) {
                 nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
                 output = SoupPackets.encodePacket(SoupPackets.CLIENT_HEARTBEAT, "");
@@ -214,6 +238,12 @@ public final class FeedClient implements Agent {
         }
 
         private void onLoginAccepted() {
+            if (this.equals(backup)) {
+                backup = null;
+                Objects.requireNonNull(attempt).closeConnection();
+                attempt = this;
+                feedIndex = (feedIndex + 1) % feeds.size();
+            }
             failureCount = 0;
             wasPositionRejected = false;
             nextHeartbeatNs = environment.getClock().getNanoTime() + HEARTBEAT_INTERVAL_NS;
@@ -237,13 +267,21 @@ public final class FeedClient implements Agent {
         }
 
         private void failAttempt(Failure failure) {
+            boolean isBackup = this.equals(backup);
             closeConnection();
-            onAttemptFailed(failure, isFollowing);
+            if (!isBackup) {
+                onAttemptFailed(failure, isFollowing);
+            }
         }
 
         private void closeConnection() {
             isClosed = true;
-            attempt = null;
+            if (this.equals(backup)) {
+                backup = null;
+            } else {
+                attempt = null;
+                closeBackup();
+            }
             connection.close();
         }
     }

@@ -10,7 +10,9 @@ import io.holdfast.testbed.TemporaryCluster;
 import io.holdfast.testbed.driver.MatcherLoad;
 import io.holdfast.testbed.driver.PhaseResult;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
 
 /** Measures the feeds at a rate that one machine carries only without gateways and FIX. See journal/measurements/market-data.md. */
 final class FeedRateScenario {
@@ -94,11 +96,22 @@ final class FeedRateScenario {
             });
             NodeId leader = nodes.getClient().findLeader();
             measureFault(figures.createGroup("leader_kill"), fleet, FAULT_PHASE_TIME, () -> nodes.killNode(leader));
-            measureFault(
-                    figures.createGroup("learner_kill"), fleet, FAULT_PHASE_TIME, () -> nodes.killNode(FIRST_LEARNER));
+            measureLearnerKill(figures.createGroup("learner_kill"), fleet);
             subscribers.finishRun(figures, countOpenOrders());
             figures.addDiagnostic("snapshots", fleet.getStatistics().snapshotCount());
         }
+    }
+
+    /** Subscribers may have moved, so it takes the learner that has most of them. */
+    private void measureLearnerKill(Figures figures, SubscriberFleet fleet) {
+        ResourceUsage usage = new ResourceUsage(cluster);
+        ToDoubleFunction<NodeId> countSubscribers =
+                learner -> usage.readMetric(learner, "holdfast_feed_binary_connections");
+        NodeId learner = nodes.getConfig().listNodes(NodeId.Kind.LEARNER).stream()
+                .max(Comparator.comparingDouble(countSubscribers))
+                .orElseThrow();
+        figures.addFigure("subscribers", countSubscribers.applyAsDouble(learner));
+        measureFault(figures, fleet, FAULT_PHASE_TIME, () -> nodes.killNode(learner));
     }
 
     private void measureFault(Figures figures, SubscriberFleet fleet, Duration duration, Runnable fault) {

@@ -196,8 +196,27 @@ final class SiteLossScenario {
                                         .orElseThrow())
                         / 1e9)
                 .toArray();
+        for (Trial trial : trials) {
+            addLogonTimes(recording, trial.reconnects(), figures);
+        }
         figures.addMedian("median_s", Arrays.stream(durationsS), Target.atMost(2));
         figures.addMaximum("max_s", Arrays.stream(durationsS), Target.atMost(2));
+    }
+
+    /** Shows how much of the time goes to the Logons, and how much to the resends after them. */
+    private static void addLogonTimes(Recording recording, LatencyWindow window, Figures figures) {
+        Event event = new Event();
+        long[] replyTimesNs = recording.sessions().stream()
+                .flatMapToLong(session -> IntStream.range(1, session.getEventCount())
+                        .filter(index -> session.getEvent(index, event).getType() == EventType.LOGON)
+                        .mapToLong(_ -> event.getTimeNs()))
+                .filter(timeNs -> timeNs >= window.startNs() && timeNs <= window.endNs())
+                .sorted()
+                .toArray();
+        for (int percent : new int[] {0, 50, 90, 100}) {
+            long timeNs = replyTimesNs[(replyTimesNs.length - 1) * percent / 100];
+            figures.addDiagnostic("logon_reply_p" + percent + "_ms", (timeNs - window.startNs()) / 1_000_000);
+        }
     }
 
     private static LongStream streamBackupConnectTimesNs(SessionHistory session) {
