@@ -5,6 +5,7 @@ set -euo pipefail
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source bin/lib/jdk.sh
+source benchmarks/drill-functions.sh
 require_jdk
 quantity=$([[ $1 == hang ]] && echo 666666 || echo 777777)
 rate=${2:-150000} session_count=${3:-4000} resting_count=${4:-2000000} base_port=${5:-9000}
@@ -12,26 +13,13 @@ directory=$(mktemp -d)
 config=(--config "$directory/cluster.toml")
 trap 'bin/holdfast local down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
 
-send_message() {
-  local body="35=$1|49=$sender|56=$target|34=$2|52=$(date -u +%Y%m%d-%T)|$3|" text checksum
-  text="8=FIX.4.4|9=${#body}|$body"
-  checksum=$(printf %s "$text" | tr '|' '\001' | od -An -v -tu1 | awk '{for (i = 1; i <= NF; i++) sum += $i} END {print sum % 256}')
-  printf '%s10=%03d|' "$text" "$checksum" | tr '|' '\001' >&3
-}
-
-print_elapsed_time() {
-  echo "$1: $((($(date +%s%N) - start_ns) / 1000000)) ms"
-}
-
 "$JAVA_HOME/bin/java" system-tests/src/test/java/io/holdfast/systemtests/fixture/DefectAgent.java "$directory/defects.jar"
 bin/holdfast init --dir "$directory" --matchers 5 --gateways $(((session_count + 333) / 334)) --sessions $((session_count + 1)) \
   --firms $((session_count / 10)) --symbols 1000 --base-port "$base_port" >/dev/null
-# The last session sends the failing order, and the load has the others.
-IFS=, read -r sender target _ _ host port _ _ username password _ < <(tail -1 "$directory/brokers.csv")
-sed -i '$d' "$directory/brokers.csv"
+reserve_session
 HOLDFAST_JAVA_OPTS="-javaagent:$directory/defects.jar" bin/holdfast local up --dir "$directory" >/dev/null
 
-bin/holdfast load --dir "$directory" --rate "$rate" --resting "$resting_count" --warm-up 5 --duration 60 >"$directory/load.txt" 2>&1 &
+bin/holdfast load --dir "$directory" --rate "$rate" --resting "$resting_count" --warm-up 5 --duration 45 --quiet >"$directory/load.txt" 2>&1 &
 load_pid=$!
 until bin/holdfast status "${config[@]}" --json | grep -Eo '"requests":[0-9]+' | cut -d: -f2 | sort -n | tail -1 |
   awk -v count=$((resting_count + 10 * rate)) '{exit $1 < count}'; do
@@ -40,7 +28,7 @@ until bin/holdfast status "${config[@]}" --json | grep -Eo '"requests":[0-9]+' |
 done
 
 exec 3<>"/dev/tcp/$host/$port"
-send_message A 1 "98=0|108=120|141=Y|553=$username|554=$password"
+send_logon
 sleep 1
 start_ns=$(date +%s%N)
 send_message D 2 "11=FAILING|55=SYM0999|54=1|60=$(date -u +%Y%m%d-%T)|38=$quantity|40=2|44=0.01"
@@ -51,4 +39,4 @@ print_elapsed_time "status names the entry"
 bin/holdfast quarantine --entry "$entry" "${config[@]}"
 print_elapsed_time "the command returns"
 wait "$load_pid" || echo "the load has failed"
-tail -25 "$directory/load.txt"
+grep -E "^(verdict|load|orders|sessions|outage) " "$directory/load.txt"
