@@ -40,11 +40,15 @@ takes several steps only after it has visited 256 orders. Two independent proofs
 
 | proof | needs |
 | --- | --- |
-| Every matcher has failed at the same request, before a step with reports had ended. | All matchers that are not retired |
-| No gateway has got an ExecID above the last one before the request. | All gateways, each registered in this process |
+| Every matcher has failed at the same request, before a step with reports had ended, and in its first application of the entry. | All matchers that are not retired |
+| No gateway has got an ExecID above the last one before the request. | All gateways, each with a process that registered before the entry |
 
 ExecIDs rise along the log, so one number for each gateway covers every session. The witnessed commit index does not: it runs ahead of what is applied. With a
 matcher and a gateway both absent, the command fails rather than guess.
+
+The first version lacked both conditions on the processes. An independent test then restarted a venue on a build that threw in the *replay* of an acknowledged
+order, and the command refused that order. A failure now counts as a first application only outside the recovery, or if the previous process left the record of
+such a failure. That record is deleted durably before a retry's reports leave. A durable ExecID at the gateways would cover more cases, but they write nothing on the order's path.
 
 One window remains. A matcher with another build that the operator cannot reach, but the other nodes can, could apply the entry and be elected between the second
 check and the decision, which is one round trip and one fsync.

@@ -1676,7 +1676,8 @@
            description="Of the OrderRequest in the uncompressed entry"/>
     <field name="precedingExecId" id="6" type="int64"
            description="The last one before the request"/>
-    <field name="mayHaveSentReports" id="7" type="Flag"/>
+    <field name="mayHaveSentReports" id="7" type="Flag"
+           description="An earlier step of the request had reports, or an earlier process may have applied it"/>
     <data name="session" id="8" type="Text"/>
     <data name="clOrdId" id="9" type="Text"/>
     <data name="symbol" id="10" type="Text"/>
@@ -1690,7 +1691,8 @@
 
   <!-- Also sent between replicas, then with the markers only, and stored in a replica's file. -->
   <sbe:message name="QuarantineState" id="522" sinceVersion="5">
-    <field name="appliedIndex" id="1" type="int64"/>
+    <field name="appliedIndex" id="1" type="int64"
+           description="From a gateway: an index at or after the registration of its process"/>
     <field name="blockedIndex" id="2" type="int64"
            description="The entry before which the replica waits, or 0. A peer answers any other value with its own state"/>
     <field name="receivedExecId" id="3" type="int64"

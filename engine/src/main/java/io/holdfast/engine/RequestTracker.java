@@ -50,6 +50,11 @@ public final class RequestTracker {
         return matching.getQuarantine().hasRequest(request.entryIndex(), request.requestOffset());
     }
 
+    /** Tells whether the current entry has got as far as {@code request}. */
+    public boolean hasStarted(FailedRequest request) {
+        return entryIndex == request.entryIndex() && startedOffset - entryOffset >= request.requestOffset();
+    }
+
     /** Returns nothing between two steps. Any thread may call it. */
     public Optional<Progress> sampleProgress() {
         int offset = runningOffset.get();
@@ -83,6 +88,9 @@ public final class RequestTracker {
     }
 
     void setEntry(long index, int offset) {
+        if (index != entryIndex) {
+            startedOffset = NO_REQUEST;
+        }
         entryIndex = index;
         entryOffset = offset;
     }

@@ -134,13 +134,14 @@ final class OperatorService implements LinkHandler {
     }
 
     private void sendQuarantineReport(Link link, DirectBuffer message) {
-        long execId = client.isRegistered() ? highestExecId.getAsLong() : QuarantineReport.UNKNOWN_EXEC_ID;
+        long execId = client.getRegistrationIndex() > 0 ? highestExecId.getAsLong() : QuarantineReport.UNKNOWN_EXEC_ID;
         OperatorReplies.sendItem(
                 link,
                 new QueryQuarantineDecoder()
                         .wrapAndApplyHeader(message, 0, headerDecoder)
                         .commandId(),
-                QuarantineReport.ofGateway(execId).encodeMessage());
+                QuarantineReport.ofGateway(client.getRegistrationIndex(), execId)
+                        .encodeMessage());
     }
 
     private void drainGateway(Link link, DirectBuffer message) {

@@ -66,13 +66,21 @@ public record FailedRequest(
     }
 
     public FailedRequest withPhase(QuarantinePhase newPhase) {
+        return withState(newPhase, mayHaveSentReports);
+    }
+
+    public FailedRequest withPossibleReports() {
+        return withState(phase, /* hasPossibleReports= */ true);
+    }
+
+    private FailedRequest withState(QuarantinePhase newPhase, boolean hasPossibleReports) {
         return new FailedRequest(
                 newPhase,
                 entryTerm,
                 entryIndex,
                 requestOffset,
                 precedingExecId,
-                mayHaveSentReports,
+                hasPossibleReports,
                 session,
                 clOrdId,
                 symbol,
@@ -85,6 +93,10 @@ public record FailedRequest(
 
     public boolean isSameRequest(FailedRequest other) {
         return isInEntry(other.entryTerm, other.entryIndex) && requestOffset == other.requestOffset;
+    }
+
+    public boolean precedes(FailedRequest other) {
+        return entryIndex == other.entryIndex ? requestOffset < other.requestOffset : entryIndex < other.entryIndex;
     }
 
     public String describeRequest() {

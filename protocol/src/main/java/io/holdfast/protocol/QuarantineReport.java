@@ -21,8 +21,9 @@ public record QuarantineReport(
         return new QuarantineReport(appliedIndex, blockedIndex, UNKNOWN_EXEC_ID, requests);
     }
 
-    public static QuarantineReport ofGateway(long receivedExecId) {
-        return new QuarantineReport(0, 0, receivedExecId, List.of());
+    /** The gateway's earlier processes may have got results up to {@code registrationIndex}. */
+    public static QuarantineReport ofGateway(long registrationIndex, long receivedExecId) {
+        return new QuarantineReport(registrationIndex, 0, receivedExecId, List.of());
     }
 
     public static QuarantineReport decodeMessage(DirectBuffer buffer, int offset) {

@@ -5,8 +5,10 @@ import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.protocol.FailedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The faults of one run that excuse something in the brokers' record. */
 final class DeclaredFaults {
@@ -24,6 +26,8 @@ final class DeclaredFaults {
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
 
     final List<FailedRequest> quarantinedRequests = new ArrayList<>();
+    final Set<String> sessionsWithQuarantinedCancel = new HashSet<>();
+
     /** From then on, on the brokers' clock, an incoming order may cancel one that an auction has left beyond the price band. */
     long firstBandedAuctionNs = Long.MAX_VALUE;
 

@@ -23,6 +23,7 @@ import org.agrona.DirectBuffer;
  */
 final class EngineDefect {
     private final Set<List<Object>> triggers = new HashSet<>();
+    private final Set<String> cancelClOrdIds = new HashSet<>();
     private final Set<Long> refusalExecIds = new HashSet<>();
     private Predicate<ReportDecoder> nextTriggerFilter = _ -> false;
     private long highestExecId;
@@ -30,6 +31,10 @@ final class EngineDefect {
     /** The next report of a request that passes {@code filter}, and that no replica has made before, becomes a trigger. */
     void armTrigger(Predicate<ReportDecoder> filter) {
         nextTriggerFilter = filter;
+    }
+
+    boolean isCancelTrigger(String clOrdId) {
+        return cancelClOrdIds.contains(clOrdId);
     }
 
     int getTriggerCount() {
@@ -72,7 +77,8 @@ final class EngineDefect {
 
     private void onReport(Engine engine, DirectBuffer buffer, int offset, boolean isCorrected) {
         ReportDecoder report = new ReportDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-        List<Object> key = List.of(report.execId(), report.execType(), report.reason(), report.clOrdId());
+        String clOrdId = report.clOrdId();
+        List<Object> key = List.of(report.execId(), report.execType(), report.reason(), clOrdId);
         boolean isNew = report.execId() > highestExecId;
         highestExecId = Math.max(highestExecId, report.execId());
         if (report.reason() == Reason.QUARANTINED) {
@@ -83,6 +89,9 @@ final class EngineDefect {
                 && nextTriggerFilter.test(report)) {
             nextTriggerFilter = _ -> false;
             triggers.add(key);
+            if (report.requestType() == RequestType.CANCEL) {
+                cancelClOrdIds.add(clOrdId);
+            }
         }
         if (!isCorrected && triggers.contains(key)) {
             throw new IllegalStateException("planted defect: report " + key);

@@ -38,9 +38,8 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     }
 
     @Override
-    public boolean hasQuarantinedRequest(SessionProfile session) {
-        return simulation.declaredFaults.quarantinedRequests.stream()
-                .anyMatch(request -> request.session().equals(session.name()));
+    public boolean hasQuarantinedCancel(SessionProfile session) {
+        return simulation.declaredFaults.sessionsWithQuarantinedCancel.contains(session.name());
     }
 
     @Override

@@ -76,6 +76,10 @@ final class QuarantineSchedule {
                 .toList());
         for (ClusterMember replica : replicas) {
             replica.allowStop(StopCause.FAILED_REQUEST);
+            if (replica instanceof LearnerMember) {
+                // It applies its own log also while it is cut off, perhaps under a corrected build.
+                replica.allowStop(StopCause.MISSED_QUARANTINE);
+            }
             installBuild(replica, /* isCorrected= */ false);
         }
     }
@@ -120,7 +124,7 @@ final class QuarantineSchedule {
                 }
             } catch (CommandException e) {
                 simulation.report.printTrace(() -> "quarantine: " + e.getMessage());
-                if (e.getMessage().contains("could contradict")) {
+                if (e.getMessage().contains("Install a corrected build")) {
                     break;
                 }
             }
@@ -173,6 +177,9 @@ final class QuarantineSchedule {
         simulation.report.printTrace(() -> "the operator has quarantined " + marker);
         simulation.report.addCount(QUARANTINE_COUNT_NAME, 1);
         markers.add(marker);
+        if (defect.isCancelTrigger(marker.clOrdId())) {
+            simulation.declaredFaults.sessionsWithQuarantinedCancel.add(marker.session());
+        }
         if (random.nextBoolean()) {
             // Each of them replays the entry, and some have not yet heard of its marker.
             isCorrected = true;
@@ -211,13 +218,14 @@ final class QuarantineSchedule {
         }
     }
 
-    /** A real process restarts itself. */
+    /** A real process restarts itself. After the other cause, the operator does what the message says. */
     private void restartFailedReplicas() {
         for (ClusterMember replica : replicas) {
-            if (replica.node
-                    .getStopReason()
-                    .filter(StopCause.FAILED_REQUEST.messagePattern.asPredicate())
-                    .isPresent()) {
+            String reason = replica.node.getStopReason().orElse("");
+            if (StopCause.MISSED_QUARANTINE.messagePattern.matcher(reason).find()) {
+                replica.node.getDisk().wipe();
+                replica.startIfStopped();
+            } else if (StopCause.FAILED_REQUEST.messagePattern.matcher(reason).find()) {
                 replica.startIfStopped();
             }
         }

@@ -11,6 +11,7 @@ enum StopCause {
     FENCED("a replacement", "has fenced"),
     RETIREMENT("a retirement", "has been retired"),
     FAILED_REQUEST("a failed request", "restarting from the last snapshot"),
+    MISSED_QUARANTINE("a snapshot without a quarantine", "without its quarantine"),
     OLD_RELEASE("a later cluster version", "upgrade this|the cluster state in .* has format version");
 
     final String countName;

@@ -68,7 +68,7 @@ final class PhaseCommand extends AdminCommand {
                     .map(instrument -> instrument.withHalted(phase == Phase.HALTED))
                     .toList();
             return new RowEditor.Edit(command, () -> {
-                saveHalts(file, selected);
+                saveHalts(file, selected, phase == Phase.HALTED);
                 if (phase == Phase.CONTINUOUS) {
                     new MarketClient(client)
                             .waitForUncross(selected.stream()
@@ -101,7 +101,7 @@ final class PhaseCommand extends AdminCommand {
                 new Row().addValue("phase", name).addValue("instruments", instrumentCount));
     }
 
-    private void saveHalts(ClusterFile file, List<InstrumentDefinition> instruments) {
+    static void saveHalts(ClusterFile file, List<InstrumentDefinition> instruments, boolean isHalted) {
         if (FileStatus.isPresent(file.instrumentsPath())) {
             InstrumentsFile.putColumn(file.instrumentsPath(), instruments, "halted");
         }
@@ -110,6 +110,6 @@ final class PhaseCommand extends AdminCommand {
                         instruments.stream()
                                 .map(instrument -> RowChange.Kind.INSTRUMENT.formatSubject(instrument.symbol()))
                                 .toList(),
-                        phase == Phase.HALTED);
+                        isHalted);
     }
 }

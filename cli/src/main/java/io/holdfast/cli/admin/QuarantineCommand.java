@@ -1,6 +1,8 @@
 package io.holdfast.cli.admin;
 
+import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.Polling;
@@ -8,11 +10,14 @@ import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.QuarantineClient;
 import io.holdfast.control.operator.QuarantineProcedure;
+import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.Membership;
 import io.holdfast.protocol.FailedRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -46,6 +51,11 @@ public final class QuarantineCommand extends AdminCommand {
     }
 
     @Override
+    boolean needsConfigLock() {
+        return true;
+    }
+
+    @Override
     void runCommand(ClusterFile file, OperatorClient client) {
         if (entryIndex < 1) {
             throw new IllegalArgumentException("--entry is " + entryIndex + "; expected at least 1");
@@ -56,6 +66,7 @@ public final class QuarantineCommand extends AdminCommand {
         Predicate<ClusterStatus> hasResumed = status -> status.findLeader()
                 .filter(node -> node.appliedIndex() >= entryIndex)
                 .isPresent();
+        saveHalt(file, client, marker.symbol(), hasResumed.test(client.queryMatchers()));
         // Each matcher that has stored the marker has dropped its note, so a majority with one means a further failure.
         Predicate<ClusterStatus> hasFailedAgain =
                 status -> file.config().getMembership().isQuorum(Membership.toSet(status.listStoppedNodes()));
@@ -67,6 +78,25 @@ public final class QuarantineCommand extends AdminCommand {
                                 ? " The matchers have resumed."
                                 : " The matchers have not yet resumed: " + status.describeProblems()),
                 createRow(marker).addValue("resumed", hasResumed.test(status)));
+    }
+
+    /** Otherwise the next `apply-config` would end the halt. A repeated command may follow the instrument's resumption. */
+    private static void saveHalt(ClusterFile file, OperatorClient client, String symbol, boolean hasResumed) {
+        Stream<InstrumentDefinition> instruments = hasResumed
+                ? client.listInstruments().stream().filter(InstrumentDefinition::halted)
+                : readListedInstruments(file).stream().map(instrument -> instrument.withHalted(true));
+        List<InstrumentDefinition> halted = instruments
+                .filter(instrument -> instrument.symbol().equals(symbol))
+                .toList();
+        if (!halted.isEmpty()) {
+            PhaseCommand.saveHalts(file, halted, /* isHalted= */ true);
+        }
+    }
+
+    private static List<InstrumentDefinition> readListedInstruments(ClusterFile file) {
+        return FileStatus.isPresent(file.instrumentsPath())
+                ? InstrumentsFile.readInstruments(file.instrumentsPath())
+                : List.of();
     }
 
     private static FailedRequest quarantineRequest(QuarantineProcedure procedure) {

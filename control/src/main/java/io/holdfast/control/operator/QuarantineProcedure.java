@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -105,8 +106,8 @@ public final class QuarantineProcedure {
     }
 
     private Optional<String> findContradiction(NodeId node, FailedRequest request) {
-        QuarantineReport report = reports.getOrDefault(node, QuarantineReport.ofGateway(0));
-        if (report.appliedIndex() >= entryIndex) {
+        QuarantineReport report = Objects.requireNonNull(reports.get(node));
+        if (node.isReplica() && report.appliedIndex() >= entryIndex) {
             return Optional.of(node + " has applied that entry");
         }
         return report.receivedExecId() > request.precedingExecId()
@@ -126,7 +127,8 @@ public final class QuarantineProcedure {
                 .toList();
         List<NodeId> silentGateways = config.listNodes(NodeId.Kind.GATEWAY).stream()
                 .filter(node -> !reports.containsKey(node)
-                        || reports.get(node).receivedExecId() == QuarantineReport.UNKNOWN_EXEC_ID)
+                        || reports.get(node).receivedExecId() == QuarantineReport.UNKNOWN_EXEC_ID
+                        || reports.get(node).appliedIndex() >= entryIndex)
                 .toList();
         if (!isQuorum(
                 matchers.stream().filter(node -> !otherMatchers.contains(node)).toList())) {
@@ -135,14 +137,20 @@ public final class QuarantineProcedure {
                     "entry " + entryIndex + " has not stopped a majority of the matchers: " + formatNodes(otherMatchers)
                             + " cannot confirm it");
         }
+        if (request.mayHaveSentReports() && silentGateways.stream().anyMatch(reports::containsKey)) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "brokers may have received reports of " + request.describeRequest()
+                            + ": a matcher has failed only in a replay or after some reports, and the present process of "
+                            + formatNodes(silentGateways)
+                            + " cannot rule it out. Install a corrected build, or the previous one");
+        }
         if (!silentGateways.isEmpty() && (request.mayHaveSentReports() || !otherMatchers.isEmpty())) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
                     formatNodes(silentGateways) + " cannot tell what brokers have received, and "
-                            + (request.mayHaveSentReports()
-                                    ? "the request had reports before it failed"
-                                    : formatNodes(otherMatchers) + " may have applied the entry")
-                            + ". Start or reconnect those nodes, or install a corrected build");
+                            + (request.mayHaveSentReports() ? "a matcher" : formatNodes(otherMatchers))
+                            + " may have sent reports of the request. Start or reconnect those nodes, or install a corrected build");
         }
     }
 

@@ -91,6 +91,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private boolean areRecordsTransmitted;
     private boolean hasCommittedInIteration;
     private int clientEpoch;
+    private long registrationIndex;
     private int windowBytes;
     private boolean isLimitedToRecords;
     private int activeVersion = ClusterVersion.MIN_SERVED;
@@ -171,9 +172,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return matchers.getHighestLeaderTerm();
     }
 
-    /** Tells whether this process's registration, which follows all that an earlier one has seen, was applied. */
-    public boolean isRegistered() {
-        return clientEpoch != 0;
+    /** Returns an index at or after this process's registration, which follows all that an earlier one has seen, or 0 before. */
+    public long getRegistrationIndex() {
+        return registrationIndex;
     }
 
     /** Returns the highest log index known to be committed. */
@@ -586,6 +587,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             clientEpoch = committedEpoch;
             inFlight.setClient(clientId, clientEpoch);
             matchers.onRegistered();
+            registrationIndex = matchers.getWitnessedIndex();
             records.startMarks(clientEpoch);
         }
     }

@@ -103,7 +103,7 @@ final class CheckedSession {
         OrderChecker orderChecker = new OrderChecker(
                 history,
                 recording.formatVersion() == 1,
-                options.events().hasQuarantinedRequest(history.getProfile()),
+                options.events().hasQuarantinedCancel(history.getProfile()),
                 chains,
                 new PendingRequests(history, records, chains),
                 new CancelChecker(history, disconnects, records, options.events(), selfTradeCancels, findings),

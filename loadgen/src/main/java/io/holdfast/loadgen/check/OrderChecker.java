@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderChecker {
     private final SessionHistory history;
     private final boolean isVersion1;
-    private final boolean hasQuarantinedRequest;
+    private final boolean hasQuarantinedCancel;
     private final ClOrdIdChains chains;
     private final PendingRequests pendingRequests;
     private final CancelChecker cancelChecker;
@@ -29,14 +29,14 @@ final class OrderChecker {
     OrderChecker(
             SessionHistory history,
             boolean isVersion1,
-            boolean hasQuarantinedRequest,
+            boolean hasQuarantinedCancel,
             ClOrdIdChains chains,
             PendingRequests pendingRequests,
             CancelChecker cancelChecker,
             Findings findings) {
         this.history = history;
         this.isVersion1 = isVersion1;
-        this.hasQuarantinedRequest = hasQuarantinedRequest;
+        this.hasQuarantinedCancel = hasQuarantinedCancel;
         this.chains = chains;
         this.pendingRequests = pendingRequests;
         this.cancelChecker = cancelChecker;
@@ -254,7 +254,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
         } else if (isHeldCancel
                 && !isDuplicate
-                && !hasQuarantinedRequest
+                && !hasQuarantinedCancel
                 && order.isOpen()
                 && order.hasSymbolAndSideOf(request)
                 && order.termsRequestIndex < request.getIndex()) {

@@ -43,7 +43,7 @@ public interface VenueEvents {
     boolean mayReclaimReports(long createdNs);
 
     /** A quarantined cancel and its retries are refused, also after a pending notice. */
-    default boolean hasQuarantinedRequest(SessionProfile session) {
+    default boolean hasQuarantinedCancel(SessionProfile session) {
         return false;
     }
 

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.quarantine;
 
+import io.holdfast.consensus.Role;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.RequestTracker;
 import io.holdfast.matcher.replica.Replica;
@@ -40,6 +41,9 @@ public final class QuarantineGuard implements Replica.EntryGate {
     /** Unless its phase is RETRYING, its entry is not applied. */
     private @Nullable FailedRequest failure;
 
+    /** A request of which no earlier process has sent a result, and so none of a later one either. */
+    private final @Nullable FailedRequest firstUnservedRequest;
+
     private int mergedMarkerCount;
     private long entryTerm;
     private long firstStartedIndex = Long.MAX_VALUE;
@@ -63,6 +67,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
         markers = stored.listMarkers();
         mergedMarkerCount = markers.size();
         failure = stored.findFailure().orElse(null);
+        firstUnservedRequest = failure == null || failure.mayHaveSentReports() ? null : failure;
         exchange = new MarkerExchange(logLoop, membership.memberCount(), markers);
         if (failure != null && failure.phase() == QuarantinePhase.FAILED) {
             // Any later start is an operator's, and may be that of a corrected build.
@@ -97,7 +102,11 @@ public final class QuarantineGuard implements Replica.EntryGate {
         lastStartedIndex = index;
         engine.getRequestTracker().setQuarantinedOffsets(markers.isEmpty() ? NO_OFFSETS : listOffsets(term, index));
         try {
-            return engine.applyEntry(index, timestampNs, buffer, offset, length);
+            boolean isFinished = engine.applyEntry(index, timestampNs, buffer, offset, length);
+            if (failure != null) {
+                forgetFailureIfPassed();
+            }
+            return isFinished;
         } catch (RuntimeException | StackOverflowError | AssertionError e) {
             if (!stopForFailure(e)) {
                 throw e;
@@ -113,6 +122,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
         lastStartedIndex = 0;
         replica.setBlocked(isStopped);
         markers.forEach(this::checkState);
+        forgetFailureIfPassed();
     }
 
     /** Call it in each iteration of the engine's loop, after the role changes are read and before anything is delivered. */
@@ -149,6 +159,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
     public synchronized boolean stopForFailure(Throwable cause) {
         FailedRequest failed = engine.getRequestTracker()
                 .describeFailure(entryTerm, cause.toString())
+                .map(request -> mayBeReplay(request) ? request.withPossibleReports() : request)
                 .orElse(null);
         if (failed == null || isStopped || engine.getActiveVersion() < ClusterVersion.V5) {
             return false;
@@ -170,7 +181,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
     }
 
     public @Nullable String findNote() {
-        FailedRequest failed = findOpenFailure();
+        FailedRequest failed = failure;
         if (failed == null) {
             return null;
         }
@@ -181,7 +192,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
     }
 
     QuarantineReport createReport() {
-        FailedRequest failed = findOpenFailure();
+        FailedRequest failed = failure;
         return QuarantineReport.ofReplica(
                 engine.getAppliedIndex(),
                 failed != null && replica.isBlocked() ? failed.entryIndex() : 0,
@@ -204,7 +215,7 @@ public final class QuarantineGuard implements Replica.EntryGate {
             }
             case RETRYING -> {
                 if (failure != null && failure.phase() == QuarantinePhase.PROPOSED && failure.isSameRequest(request)) {
-                    setFailure(request);
+                    setFailure(request.withPossibleReports());
                 }
             }
             default -> {
@@ -214,12 +225,23 @@ public final class QuarantineGuard implements Replica.EntryGate {
         return CommandOutcome.OK;
     }
 
-    private boolean blocksEntry(long term, long index) {
-        return failure != null && failure.phase() != QuarantinePhase.RETRYING && failure.isInEntry(term, index);
+    /** A replica that has left its recovery applies only entries that were committed after its start. */
+    private boolean mayBeReplay(FailedRequest request) {
+        return replica.getRole() == Role.RECOVERING
+                && (firstUnservedRequest == null || request.precedes(firstUnservedRequest));
     }
 
-    private @Nullable FailedRequest findOpenFailure() {
-        return failure != null && failure.entryIndex() > engine.getAppliedIndex() ? failure : null;
+    /** The record must be gone before a report of its request leaves, or it would vouch for a later failure. */
+    private void forgetFailureIfPassed() {
+        if (failure != null
+                && (engine.getAppliedIndex() >= failure.entryIndex()
+                        || engine.getRequestTracker().hasStarted(failure))) {
+            setFailure(null);
+        }
+    }
+
+    private boolean blocksEntry(long term, long index) {
+        return failure != null && failure.phase() != QuarantinePhase.RETRYING && failure.isInEntry(term, index);
     }
 
     private int[] listOffsets(long term, long index) {

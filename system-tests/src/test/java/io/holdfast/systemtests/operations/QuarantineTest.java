@@ -20,6 +20,7 @@ import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,7 @@ class QuarantineTest {
             runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "CANCEL"))
                     .assertExitCode(0);
             receiveOutcome(broker).assertFields("35=9|11=CANCEL|41=BAD|39=0|102=99");
+            runCommand(cluster, "apply-config").assertExitCode(0);
             broker.expectResponse(formatCancel("RETRY", "BAD", symbol), "35=9|39=0|102=99");
             broker.expectResponse(formatCancel("ANOTHER", "GOOD", symbol), "150=4");
 
@@ -138,6 +140,47 @@ class QuarantineTest {
         }
     }
 
+    @Test
+    void failsIfAnEarlierBuildHasAppliedTheRequest() {
+        nodes.killAll();
+        cluster.startAllNodes();
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            broker.expectResponse(formatBuy("ACCEPTED", symbol, DefectAgent.THROWING_QUANTITY, "5"), "150=0");
+            nodes.killAll();
+            nodes.getConfig().listNodes().parallelStream()
+                    .forEach(node -> runWithDefects(cluster, "start", node.toString()));
+
+            assertThat(runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "ACCEPTED"))
+                            .assertExitCode(CommandException.REFUSED))
+                    .contains("failed only in a replay");
+
+            nodes.killAll();
+            cluster.startAllNodes();
+            broker.logOnWithReset(cluster.getFixAddress(0));
+            queryStatus(broker, "ACCEPTED").assertFields("39=0");
+        }
+    }
+
+    @Test
+    void succeedsAfterRestartOfEveryNodeWithTheSameBuild() {
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            broker.sendMessage(formatBuy("FAILING", symbol, DefectAgent.THROWING_QUANTITY, "5"));
+            waitUntil(
+                    "every matcher's failure",
+                    () -> nodes.getClient().queryMatchers().listStoppedNodes().size() == 3);
+            nodes.killAll();
+            nodes.getConfig().listNodes().parallelStream()
+                    .forEach(node -> runWithDefects(cluster, "start", node.toString()));
+
+            runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "FAILING"))
+                    .assertExitCode(0);
+
+            cluster.startAllNodes();
+            broker.logOnWithReset(cluster.getFixAddress(0));
+            queryStatus(broker, "FAILING").assertFields("39=8|103=99");
+        }
+    }
+
     /** Returns the entry that {@code status} names. */
     private String waitForFailure(FixClient broker, String clOrdId) {
         JsonNode request = Polling.pollUntil(
@@ -150,6 +193,15 @@ class QuarantineTest {
         assertThat(request.path("session").asText())
                 .isEqualTo(broker.getSession().senderCompId());
         return request.path("entry").asText();
+    }
+
+    /** Skips the messages that repeat after a reset. */
+    private ReceivedMessage queryStatus(FixClient broker, String clOrdId) {
+        broker.sendMessage(formatStatus(clOrdId, symbol));
+        return Stream.generate(() -> broker.getSocket().readMessage().orElseThrow())
+                .filter(message -> message.hasFields("150=I"))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Skips the pending notices of the outage. */
