@@ -215,7 +215,7 @@ final class SiteLossScenario {
                 .toArray();
         for (int percent : new int[] {0, 50, 90, 100}) {
             long timeNs = replyTimesNs[(replyTimesNs.length - 1) * percent / 100];
-            figures.addDiagnostic("logon_reply_p" + percent + "_ms", (timeNs - window.startNs()) / 1_000_000);
+            figures.addDiagnostic("logon_reply_p" + percent + "_ms", (timeNs - window.startNs()) / 1e6);
         }
     }
 
