@@ -70,6 +70,9 @@
       <field name="OrderQty" required="Y"/>
       <field name="OrdType" required="Y"/>
       <field name="Price" required="N"/>
+      <field name="ExecInst" required="N"/>
+      <field name="MinQty" required="N"/>
+      <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="Account" required="N"/>
       <field name="HandlInst" required="N"/>
@@ -106,6 +109,8 @@
       <field name="OrderQty" required="Y"/>
       <field name="OrdType" required="Y"/>
       <field name="Price" required="Y"/>
+      <field name="ExecInst" required="N"/>
+      <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="Account" required="N"/>
       <field name="HandlInst" required="N"/>
@@ -170,6 +175,9 @@
       <field name="Account" required="N"/>
       <field name="OrdType" required="N"/>
       <field name="Price" required="N"/>
+      <field name="ExecInst" required="N"/>
+      <field name="MinQty" required="N"/>
+      <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="LastPx" required="N"/>
       <field name="LastQty" required="N"/>
@@ -322,6 +330,7 @@
     <field number="15" name="Currency" type="CURRENCY"/>
     <field number="16" name="EndSeqNo" type="SEQNUM"/>
     <field number="17" name="ExecID" type="STRING"/>
+    <field number="18" name="ExecInst" type="MULTIPLEVALUESTRING"/>
     <field number="19" name="ExecRefID" type="STRING"/>
     <field number="21" name="HandlInst" type="CHAR"/>
     <field number="22" name="SecurityIDSource" type="STRING"/>
@@ -359,6 +368,8 @@
     <field number="106" name="Issuer" type="STRING"/>
     <field number="107" name="SecurityDesc" type="STRING"/>
     <field number="108" name="HeartBtInt" type="INT"/>
+    <field number="110" name="MinQty" type="QTY"/>
+    <field number="111" name="MaxFloor" type="QTY"/>
     <field number="112" name="TestReqID" type="STRING"/>
     <field number="115" name="OnBehalfOfCompID" type="STRING"/>
     <field number="116" name="OnBehalfOfSubID" type="STRING"/>

@@ -126,6 +126,9 @@
       <validValue name="INSTRUMENT_MISMATCH" sinceVersion="5" description="The ISIN, currency or MIC is not that of the symbol">48</validValue>
       <validValue name="AUCTION_UNCROSSING" sinceVersion="5">49</validValue>
       <validValue name="IMMEDIATE_ORDER_IN_AUCTION" sinceVersion="5">50</validValue>
+      <validValue name="POST_ONLY_WOULD_TRADE" sinceVersion="5">71</validValue>
+      <validValue name="INVALID_MAX_FLOOR" sinceVersion="5">72</validValue>
+      <validValue name="ORDER_TERMS_MISMATCH" sinceVersion="5" description="A replace has another ExecInst or MaxFloor than its order">73</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>

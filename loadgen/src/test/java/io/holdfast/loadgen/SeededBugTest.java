@@ -44,6 +44,7 @@ class SeededBugTest {
                 "FIRM_LIMIT_EXCEEDED",
                 "KILL_SWITCH_IGNORED",
                 "PRIORITY_IGNORED",
+                "ORDER_TERMS_IGNORED",
                 "WRONG_UNCROSS",
                 "FEED_INCONSISTENT",
                 "FEEDS_DIFFER",
@@ -115,7 +116,7 @@ class SeededBugTest {
         return switch (kind) {
             case FEED_INCONSISTENT, FEEDS_DIFFER, FEED_BOOK_MISMATCH, FEED_TRADE_MISMATCH, FEED_TIMED_OUT ->
                 throw new IllegalArgumentException("the mock venue has no market data: " + kind);
-            case PRIORITY_IGNORED, WRONG_UNCROSS ->
+            case PRIORITY_IGNORED, ORDER_TERMS_IGNORED, WRONG_UNCROSS ->
                 throw new IllegalArgumentException("the mock venue has no liquidity flag; see PlantedBugTest: " + kind);
             case ORDER_LOST -> changeField(STATUS, 39, "8");
             case DUPLICATE_OUTCOME -> prependReport(ACKNOWLEDGEMENT, ack -> ack);

@@ -12,8 +12,12 @@ final class MarketSchedule implements MarketFeature {
     static final long FIRST_SEED = 40_000_000_000L;
 
     /** Each feature has a generator of its own. Append a new one, which leaves the draws of the others as they are. */
-    private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES =
-            List.of(MifidFeature::new, TradeCancelFeature::new, SupervisionFeature::new, AuctionFeature::new);
+    private static final List<Function<RandomGenerator, MarketFeature>> FEATURE_FACTORIES = List.of(
+            MifidFeature::new,
+            TradeCancelFeature::new,
+            SupervisionFeature::new,
+            AuctionFeature::new,
+            OrderTermsFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 

@@ -224,6 +224,17 @@ class PlantedBugTest {
                 .isNotEmpty();
     }
 
+    @Test
+    void findsPostOnlyOrderThatTrades() throws ReflectiveOperationException {
+        MutatingClassLoader.Mutation neverPostOnly = new MutatingClassLoader.Mutation(
+                MATCHING_PACKAGE + ".TermsValidator",
+                "ExtendedTerms.isPostOnly",
+                code -> code.pop().iconst_0());
+
+        assertThat(runMutated(MarketSeedSearch.class, neverPostOnly).apply("^ORDER_TERMS_IGNORED"))
+                .isNotEmpty();
+    }
+
     /** Returns the failures of the first seed with one that contains {@code regex}, after checking that it fails in the same way again. */
     private static List<String> findFirstFailures(LongStream seeds, String regex) {
         for (long seed : seeds.toArray()) {

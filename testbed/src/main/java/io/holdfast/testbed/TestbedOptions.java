@@ -65,6 +65,12 @@ public final class TestbedOptions {
             description = "Use a calendar, price bands, firm limits, status messages and regulatory fields.")
     private boolean usesControls;
 
+    @Option(
+            names = "--order-terms",
+            paramLabel = "RATIO",
+            description = "The part of the orders that are post-only or have a MaxFloor or MinQty.")
+    private double orderTermsRatio;
+
     /** The clusters of one command run one after another, and share these ports until the process ends. */
     private @Nullable PortReservation ports;
 
@@ -115,6 +121,7 @@ public final class TestbedOptions {
         return LoadOptions.builder(cluster.readVenue())
                 .setTlsContext(tls == null ? null : tls.createContext())
                 .setUsesRegulatoryFields(usesControls)
+                .setOrderTermsRatio(orderTermsRatio)
                 .setRules(
                         usesControls
                                 ? VenueRules.ofConfig(

@@ -12,7 +12,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides a FOK order from the {@link DepthIndex}, after adding to the index what it lacks. It changes no replicated
+ * Decides a FOK order or a MinQty from the {@link DepthIndex}, after adding to the index what it lacks. It changes no replicated
  * state, and relies on none changing between its steps.
  */
 final class FillOrKillCheck {
@@ -50,6 +50,8 @@ final class FillOrKillCheck {
     // The nested tries that POSITIONS fills. The first is 0 if it exists already.
     private int totalPositions;
     private int firmPositions;
+
+    private boolean isDecidedAtOwnLevel;
 
     FillOrKillCheck(MatchingState state, Taker taker, DepthExtender extender) {
         this.extender = extender;
@@ -102,6 +104,11 @@ final class FillOrKillCheck {
         return depth == null || depth.cleanKey < taker.maxMakerKey;
     }
 
+    /** Tells whether the last result counted quantity in the level of the firm's first order. Hidden quantity refills behind that order. */
+    boolean isDecidedAtOwnLevel() {
+        return isDecidedAtOwnLevel;
+    }
+
     /** Called after the taker has removed every logically cancelled order within its limit. */
     void onCancelledOrdersRemoved() {
         BookDepth depth = findDepth();
@@ -137,12 +144,13 @@ final class FillOrKillCheck {
             return null;
         }
         long availableQuantity = sumForeignQuantity(depth, taker.maxMakerKey);
-        if (availableQuantity < taker.getQuantity() && depth.coveredKey < taker.maxMakerKey) {
-            extender.startForTaker(depth, taker.getQuantity() - availableQuantity);
+        if (availableQuantity < taker.minQuantity && depth.coveredKey < taker.maxMakerKey) {
+            extender.startForTaker(depth, taker.minQuantity - availableQuantity);
             return null;
         }
         long ownKey = taker.stopsAtOwnOrder() ? tries.findFirstKey(getFirmTrie(depth), taker.maxMakerKey) : -1;
-        if (ownKey < 0 || sumForeignQuantity(depth, ownKey - 1) >= taker.getQuantity()) {
+        isDecidedAtOwnLevel = ownKey >= 0 && sumForeignQuantity(depth, ownKey - 1) < taker.minQuantity;
+        if (!isDecidedAtOwnLevel) {
             return decide(depth, availableQuantity, Reason.UNFILLED_REMAINDER);
         }
         return decideAtOwnLevel(depth, ownKey);
@@ -165,11 +173,11 @@ final class FillOrKillCheck {
 
     /** {@code availableQuantity} lies before the point at which {@code stopReason} would kill the taker. */
     private Reason decide(BookDepth depth, long availableQuantity, Reason stopReason) {
-        long tradedQuantity = Math.min(availableQuantity, taker.getQuantity());
+        long tradedQuantity = Math.min(availableQuantity, taker.minQuantity);
         if (taker.checksNotionalAtFills && tradedQuantity > 0 && exceedsNotionalLimit(depth, tradedQuantity)) {
             return Reason.NOTIONAL_LIMIT;
         }
-        return tradedQuantity == taker.getQuantity() ? Reason.NONE : stopReason;
+        return tradedQuantity == taker.minQuantity ? Reason.NONE : stopReason;
     }
 
     /** The highest price is the first that a sell order reaches, and the last that a buy order reaches. */

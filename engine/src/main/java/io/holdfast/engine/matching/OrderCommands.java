@@ -3,6 +3,7 @@ package io.holdfast.engine.matching;
 import io.holdfast.engine.matching.clordid.ClOrdIdRecorder;
 import io.holdfast.engine.matching.clordid.ClOrdIdResolver;
 import io.holdfast.engine.matching.clordid.ClOrdIds;
+import io.holdfast.engine.matching.order.ExtendedTerms;
 import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
@@ -10,6 +11,8 @@ import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.report.ReportWriter;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Validates, applies and answers the requests that change orders. It leaves an order that may trade with the matcher. */
 final class OrderCommands {
@@ -17,6 +20,8 @@ final class OrderCommands {
     private final ClOrdIdResolver resolver;
     private final ClOrdIdRecorder recorder;
     private final RequestValidator validator;
+    private final TermsValidator termsValidator;
+    private final Icebergs icebergs;
     private final OrderCloser closer;
     private final OrderMatcher matcher;
     private final SweepScheduler sweeps;
@@ -42,6 +47,8 @@ final class OrderCommands {
         this.matcher = matcher;
         this.sweeps = sweeps;
         this.reports = reports;
+        termsValidator = new TermsValidator(state);
+        icebergs = new Icebergs(state);
         orders = state.orders;
         clOrdIds = state.clOrdIds;
         overtakenMassCancel = new OvertakenMassCancel(state, closer);
@@ -54,11 +61,17 @@ final class OrderCommands {
         }
         Instrument instrument = request.instrument;
         Reason reason = validator.validateNewOrder(request, instrument);
+        ExtendedTerms terms = reason == Reason.NONE && hasTerms(request) && !request.isAuctionOnly()
+                ? ExtendedTerms.readTerms(request)
+                : null;
+        if (terms != null) {
+            reason = termsValidator.validateNewOrder(request, terms, Objects.requireNonNull(instrument));
+        }
         if (reason != Reason.NONE || instrument == null) {
             rejectNewOrder(request, reason);
         } else {
             long orderId = state.counters.allocateOrderId();
-            int order = createOrder(request, orderId);
+            int order = createOrder(request, orderId, terms);
             state.heldCancelTargets.onOrderAccepted(order, orderId);
             state.firms.addOrder(request.sessionId, order);
             reports.reportAnswer(request, order, FixCodes.NEW, Reason.NONE);
@@ -72,6 +85,13 @@ final class OrderCommands {
             state.instruments.resolveAmbiguousIsin(request, orders.getInstrumentIndex(order));
         }
         Reason reason = validator.validateAmendment(request, order);
+        if (reason == Reason.NONE
+                && request.type == RequestType.REPLACE
+                && (orders.hasExtendedTerms(order) || hasTerms(request))) {
+            reason = termsValidator.validateReplace(request, order, Objects.requireNonNull(request.instrument));
+            // The order keeps its own.
+            request.attributes.removeTerms();
+        }
         if (reason != Reason.NONE && state.rules.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);
             if (state.rules.isVersion4Active()) {
@@ -179,14 +199,17 @@ final class OrderCommands {
         }
     }
 
-    private int createOrder(Request request, long orderId) {
+    private int createOrder(Request request, long orderId, @Nullable ExtendedTerms terms) {
         int order = orders.createOrder(request, orderId, request.instrument == null ? 0 : request.instrument.index());
+        if (terms != null) {
+            orders.setExtendedTerms(order, terms);
+        }
         orders.setClOrdId(order, clOrdIds.addClOrdId(request.sessionId, request.clOrdId, request.clOrdIdHash, order));
         return order;
     }
 
     private void rejectNewOrder(Request request, Reason reason) {
-        int order = createOrder(request, /* orderId= */ 0);
+        int order = createOrder(request, /* orderId= */ 0, /* terms= */ null);
         orders.closeOrder(order, FixCodes.REJECTED, reason, state.counters.getDay());
         recorder.recordRejectedOrder(request, order);
         if (state.rules.isVersion4Active()) {
@@ -202,6 +225,10 @@ final class OrderCommands {
             state.refusedClOrdIds.addClOrdId(request.sessionId, clOrdId);
         }
         refuseUpdate(request, order, reason);
+    }
+
+    private boolean hasTerms(Request request) {
+        return request.attributes.hasTerms() && state.rules.appliesOrderTerms();
     }
 
     /** The answer's OrigClOrdID is the order's, also if the request named a refused or an earlier one. */
@@ -225,7 +252,7 @@ final class OrderCommands {
         boolean keepsPriority = request.price == orders.getPrice(order) && request.quantity < orders.getQuantity(order);
         if (keepsPriority) {
             state.depthIndex.onQuantityLowered(order, request.quantity - orders.getFilledQuantity(order));
-            state.bookEvents.onOrderReduced(order, request.quantity - orders.getFilledQuantity(order));
+            icebergs.reduceOrder(order, request.quantity - orders.getFilledQuantity(order));
         } else {
             state.books.removeOrder(order);
             state.bookEvents.onOrderRemoved(order);

@@ -22,7 +22,7 @@ final class OrderMatcher {
     private enum Phase {
         /** The taker cancels the makers that it crosses beyond the price band, which only a change of the band leaves there. */
         CLEARING,
-        /** A fill-or-kill order counts its first makers one by one. */
+        /** An order with a minimum quantity counts its first makers one by one. */
         COUNTING,
         /** They did not decide it, so the {@link FillOrKillCheck} does. */
         CHECKING,
@@ -38,6 +38,7 @@ final class OrderMatcher {
     private final CancelledLevelRemover levelRemover;
     private final DepthExtender extender;
     private final FillOrKillCheck fillOrKillCheck;
+    private final Icebergs icebergs;
     private final OrderCloser closer;
     private final SweepScheduler sweeps;
     private final ReportWriter reports;
@@ -48,7 +49,11 @@ final class OrderMatcher {
     private int remainingVisitCount;
 
     // The progress of COUNTING.
-    private int unconfirmedQuantity;
+    private long unconfirmedQuantity;
+    /** Hidden quantity at {@link #deferredPrice}. It counts once that level has ended without an order that stops the taker. */
+    private long deferredQuantity;
+
+    private long deferredPrice;
     private int nextMakerToCount;
     private int countedMakers;
 
@@ -71,6 +76,7 @@ final class OrderMatcher {
         this.levelRemover = new CancelledLevelRemover(state, taker);
         this.extender = new DepthExtender(state, taker);
         this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
+        this.icebergs = new Icebergs(state);
         this.closer = closer;
         this.sweeps = sweeps;
         this.reports = reports;
@@ -99,7 +105,7 @@ final class OrderMatcher {
         taker.checksNotionalAtFills = taker.isMarketOrder || state.rules.isVersion4Active();
         if (!taker.hasBand) {
             startMatching();
-        } else if (orders.isFillOrKill(order) && state.rules.isVersion4Active() && findMakerBeyondBand() != 0) {
+        } else if (taker.minQuantity != 0 && state.rules.isVersion4Active() && findMakerBeyondBand() != 0) {
             startCountingWithinBand(instrument);
         } else {
             phase = Phase.CLEARING;
@@ -109,6 +115,7 @@ final class OrderMatcher {
     /** The book may be crossed, and has no depth index meanwhile. */
     void restInAuction(int sessionId, int order) {
         state.sessionOrders.addOrder(sessionId, order);
+        icebergs.hideQuantity(order);
         if (state.bookEvents.isVisible(order)) {
             state.bookEvents.onOrderAdded(sessionId, order);
         }
@@ -125,10 +132,11 @@ final class OrderMatcher {
 
     private void startMatching() {
         phase = Phase.MATCHING;
-        if (orders.isFillOrKill(taker.order)) {
+        if (taker.minQuantity != 0) {
             phase = Phase.COUNTING;
             taker.confineToStaticBand(state.instruments.getInstrument(orders.getInstrumentIndex(taker.order)));
-            unconfirmedQuantity = taker.getQuantity();
+            unconfirmedQuantity = taker.minQuantity;
+            deferredQuantity = 0;
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
             countedMakers = 0;
             hasSkippedMakers = false;
@@ -176,6 +184,14 @@ final class OrderMatcher {
      */
     private void countNextMaker() {
         int maker = nextMakerToCount;
+        if (deferredQuantity != 0 && (maker == 0 || orders.getPrice(maker) != deferredPrice)) {
+            unconfirmedQuantity -= deferredQuantity;
+            deferredQuantity = 0;
+            if (unconfirmedQuantity <= 0) {
+                finishCounting();
+                return;
+            }
+        }
         if (maker == 0) {
             fillOrKillCheck.onCancelledOrdersRemoved();
             cancelTaker(Reason.UNFILLED_REMAINDER);
@@ -194,13 +210,20 @@ final class OrderMatcher {
         } else if (exceedsNotionalLimit(maker)) {
             cancelTaker(Reason.NOTIONAL_LIMIT);
         } else {
-            unconfirmedQuantity -= orders.getLeavesQuantity(maker);
+            int hiddenQuantity = taker.stopsAtOwnOrder() ? orders.getHiddenQuantity(maker) : 0;
+            unconfirmedQuantity -= orders.getLeavesQuantity(maker) - hiddenQuantity;
+            deferredQuantity += hiddenQuantity;
+            deferredPrice = orders.getPrice(maker);
         }
         if (unconfirmedQuantity <= 0) {
-            phase = hasSkippedMakers ? Phase.CLEARING : Phase.MATCHING;
+            finishCounting();
         } else if (++countedMakers == maxCountedMakers && !hasSkippedMakers) {
             phase = Phase.CHECKING;
         }
+    }
+
+    private void finishCounting() {
+        phase = hasSkippedMakers ? Phase.CLEARING : Phase.MATCHING;
     }
 
     private void runCheckStep() {
@@ -209,7 +232,8 @@ final class OrderMatcher {
             return;
         }
         if (reason == Reason.NONE) {
-            phase = Phase.MATCHING;
+            boolean mayCountHiddenQuantity = fillOrKillCheck.isDecidedAtOwnLevel() && state.rules.appliesOrderTerms();
+            phase = mayCountHiddenQuantity ? Phase.COUNTING : Phase.MATCHING;
         } else if (!state.rules.isVersion2Active() && fillOrKillCheck.mayCrossCancelledOrders()) {
             // Version 1 removes all of those from the book, and a later change of the tick size depends on that.
             phase = Phase.COUNTING;
@@ -265,7 +289,7 @@ final class OrderMatcher {
     }
 
     private void executeTrade(int makerSessionId, int maker) {
-        int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
+        int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getVisibleQuantity(maker));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
         if (taker.hasBand || state.rules.storesEveryTradePrice()) {
@@ -275,6 +299,7 @@ final class OrderMatcher {
         state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
         fillOrder(taker.sessionId, taker.order, tradeId, quantity, price, TradeFields.REMOVED_LIQUIDITY);
         fillOrder(makerSessionId, maker, tradeId, quantity, price, TradeFields.ADDED_LIQUIDITY);
+        icebergs.refillOrder(makerSessionId, maker);
         if (!orders.isOpen(taker.order)) {
             taker.order = 0;
         }
@@ -339,6 +364,7 @@ final class OrderMatcher {
                 state.bands.setReferencePrice(orders.getInstrumentIndex(order), orders.getPrice(order));
             }
             state.sessionOrders.addOrder(taker.sessionId, order);
+            icebergs.hideQuantity(order);
             state.bookEvents.onOrderAdded(taker.sessionId, order);
             if (books.addOrder(taker.sessionId, order)) {
                 extender.startForAddedOrder(order);

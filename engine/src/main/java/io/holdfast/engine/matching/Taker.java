@@ -17,6 +17,9 @@ final class Taker {
     int sessionId;
     int firmId;
     boolean isMarketOrder;
+    /** Unless this much can trade at once, nothing does: all of a fill-or-kill order, the MinQty, or 0. */
+    int minQuantity;
+
     boolean checksNotionalAtFills;
     SelfTradePolicy selfTradePolicy = SelfTradePolicy.ALLOW;
     boolean isMakerBuy;
@@ -50,6 +53,9 @@ final class Taker {
         this.sessionId = sessionId;
         firmId = policies.getFirmId(sessionId);
         isMarketOrder = orders.isMarketOrder(order);
+        minQuantity = orders.isFillOrKill(order)
+                ? orders.getQuantity(order)
+                : orders.getExtendedTerms(order).minQuantity();
         selfTradePolicy = policies.getSelfTradePolicy(sessionId);
         isMakerBuy = !orders.isBuy(order);
         makerBook = instrument.getBook(isMakerBuy);

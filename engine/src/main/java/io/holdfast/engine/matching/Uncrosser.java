@@ -33,6 +33,7 @@ final class Uncrosser {
     private final OrderCloser closer;
     private final OrderMatcher matcher;
     private final AuctionPricer pricer;
+    private final Icebergs icebergs;
 
     private Phase phase = Phase.FINISHED;
     private int instrumentIndex;
@@ -54,6 +55,7 @@ final class Uncrosser {
         this.closer = closer;
         this.matcher = matcher;
         pricer = new AuctionPricer(state);
+        icebergs = new Icebergs(state);
     }
 
     void startUncross(int newInstrumentIndex) {
@@ -157,7 +159,7 @@ final class Uncrosser {
             int quantity = Math.min(orders.getLeavesQuantity(buyOrder), orders.getLeavesQuantity(sellOrder));
             long tradeId = state.counters.allocateTradeId();
             state.bands.setReferencePrice(instrumentIndex, price);
-            state.bookEvents.onAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
+            icebergs.publishAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
             matcher.fillOrder(buyerId, buyOrder, tradeId, quantity, price, TradeFields.AUCTION);
             matcher.fillOrder(sellerId, sellOrder, tradeId, quantity, price, TradeFields.AUCTION);
         }

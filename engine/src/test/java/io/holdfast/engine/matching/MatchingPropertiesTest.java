@@ -24,6 +24,7 @@ class MatchingPropertiesTest {
     private static final int VERSION_4_FROM_START = -1;
     private static final int VERSION_5_FROM_START = -2;
     private static final int VERSION_5_WITH_AUCTIONS = -3;
+    private static final int VERSION_5_WITH_ORDER_TERMS = -4;
 
     /** Version 2 is activated at the start, in the middle or never. */
     private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
@@ -53,6 +54,12 @@ class MatchingPropertiesTest {
         compareWithModel(seed, quantum, VERSION_5_WITH_AUCTIONS, RequestGenerator::generateDeepBookRequest);
     }
 
+    @Property(seed = "468", tries = 80, shrinking = ShrinkingMode.OFF)
+    void orderTermsAgreeWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateDeepBookRequest);
+    }
+
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
     void agreesWithReferenceModelOnDeepBooks(@ForAll long seed, @ForAll @IntRange(min = 1, max = 16) int quantum) {
         for (int activationStep : ACTIVATION_STEPS) {
@@ -65,6 +72,7 @@ class MatchingPropertiesTest {
         Random random = new Random(seed);
         RequestGenerator generator = new RequestGenerator(random);
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
+        comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS;
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();
@@ -75,7 +83,7 @@ class MatchingPropertiesTest {
             } else if (step % 500 == 0 && activationStep < 0) {
                 comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
             }
-            if (activationStep == VERSION_5_WITH_AUCTIONS && random.nextInt(40) == 0) {
+            if (activationStep <= VERSION_5_WITH_AUCTIONS && random.nextInt(40) == 0) {
                 comparison.toggleAuction();
             }
             if (activationStep <= VERSION_5_FROM_START && random.nextInt(30) == 0) {

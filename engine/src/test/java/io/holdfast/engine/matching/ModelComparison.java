@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  */
 final class ModelComparison {
     final MatchingFixture fixture;
+    boolean usesOrderTerms;
+
     private final Random random;
     private final ReferenceModel model = new ReferenceModel();
     private final List<TestReport> actualReports = new ArrayList<>();
@@ -132,6 +134,9 @@ final class ModelComparison {
         if (model.isVersion2) {
             addVersion2Inputs(request);
         }
+        if (usesOrderTerms && request.attributes.isEmpty()) {
+            addOrderTerms(request);
+        }
         addActualReports(fixture.submitRequests(request));
         model.applyRequest(request, fixture.inboundSeqNum);
         while (request.type == RequestType.MASS_STATUS && actualReports.stream().noneMatch(TestReport::isLast)) {
@@ -166,7 +171,7 @@ final class ModelComparison {
     }
 
     void addActualReports(List<TestReport> reports) {
-        partitionReports(reports, actualReports, actualBulkCancels);
+        partitionReports(reports.stream().map(TestReport::withoutTerms).toList(), actualReports, actualBulkCancels);
     }
 
     private void addVersion2Inputs(TestRequest request) {
@@ -194,6 +199,26 @@ final class ModelComparison {
                 model.isVersion4 || model.policies.get(request.sessionId).maxOpenOrders() == 0 ? 0 : 100_000_000;
         model.isBudgetUsedUp = random.nextInt(30) == 0;
         fixture.engine.getStorageQuota().setMaxReportCount(model.isBudgetUsedUp ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Adds only what a gateway would pass on. */
+    private void addOrderTerms(TestRequest request) {
+        boolean isNew = request.type == RequestType.NEW_ORDER;
+        if (request.quantity < 2
+                || request.quantity > Integer.MAX_VALUE
+                || (!isNew && request.type != RequestType.REPLACE)) {
+            return;
+        }
+        if (request.timeInForce == TimeInForce.IMMEDIATE_OR_CANCEL || request.timeInForce == TimeInForce.FILL_OR_KILL) {
+            if (isNew && random.nextBoolean()) {
+                request.withMinQuantity(random.nextLong(2, request.quantity + 1));
+            }
+        } else if (request.price != 0 && (isNew || random.nextInt(4) == 0)) {
+            request.isPostOnly = random.nextInt(5) == 0;
+            long maxFloor = List.of(0L, 0L, 1L, 10L, request.quantity / 3, request.quantity / 2, request.quantity)
+                    .get(random.nextInt(7));
+            request.withMaxFloor(isNew && maxFloor >= request.quantity ? 0 : maxFloor);
+        }
     }
 
     private static boolean isAmendment(TestRequest request) {

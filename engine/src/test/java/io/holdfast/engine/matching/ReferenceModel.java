@@ -65,6 +65,9 @@ final class ReferenceModel {
         long price;
         long quantity;
         long filledQuantity;
+        /** What continuous trades may take before the next refill. */
+        long peakQuantity;
+
         BigInteger notional = BigInteger.ZERO;
         char status = '8';
         Reason reason = Reason.NONE;
@@ -88,6 +91,10 @@ final class ReferenceModel {
 
         long getLeavesQuantity() {
             return isOpen() ? quantity - filledQuantity : 0;
+        }
+
+        long getVisibleQuantity() {
+            return Math.min(peakQuantity, getLeavesQuantity());
         }
 
         Interest toInterest() {
@@ -327,42 +334,61 @@ final class ReferenceModel {
 
     private void matchOrder(Order taker) {
         if (taker.isOpen() && auctionSymbols.contains(taker.entry.symbol)) {
-            restingOrders.add(taker);
+            restOrder(taker);
             return;
         }
-        int sign = taker.isBuy() ? 1 : -1;
-        List<Order> makers = restingOrders.stream()
-                .filter(maker -> maker.entry.symbol.equals(taker.entry.symbol) && maker.isBuy() != taker.isBuy())
-                .filter(maker -> taker.price == 0 || sign * maker.price <= sign * taker.price)
-                .sorted(Comparator.comparingLong(maker -> sign * maker.price))
-                .toList();
-        if (taker.isOpen() && taker.entry.timeInForce == TimeInForce.FILL_OR_KILL) {
-            killUnlessFillable(taker, makers);
+        long minQuantity =
+                taker.entry.timeInForce == TimeInForce.FILL_OR_KILL ? taker.quantity : taker.entry.minQuantity;
+        if (taker.isOpen() && minQuantity != 0) {
+            killUnlessFillable(taker, minQuantity);
         }
-        for (Order maker : makers) {
-            if (taker.isOpen()) {
-                matchPair(taker, maker);
-            }
+        while (taker.isOpen() && !listMakers(taker.entry, taker.price).isEmpty()) {
+            matchPair(taker, listMakers(taker.entry, taker.price).getFirst());
         }
         if (taker.isOpen() && canRest(taker.entry)) {
-            restingOrders.add(taker);
+            restOrder(taker);
         } else if (taker.isOpen()) {
             cancelOrder(taker, Reason.UNFILLED_REMAINDER);
         }
     }
 
-    private void killUnlessFillable(Order taker, List<Order> makers) {
+    /** Puts the order behind its price level, with a whole visible part. */
+    private void restOrder(Order order) {
+        restingOrders.remove(order);
+        restingOrders.add(order);
+        order.peakQuantity = order.entry.maxFloor == 0 ? Long.MAX_VALUE : order.entry.maxFloor;
+    }
+
+    /** Returns the orders that an order of the symbol and side of {@code request} crosses at {@code price}, in priority. */
+    private List<Order> listMakers(TestRequest request, long price) {
+        int sign = request.side == '1' ? 1 : -1;
+        return restingOrders.stream()
+                .filter(maker -> maker.entry.symbol.equals(request.symbol) && maker.isBuy() != (sign == 1))
+                .filter(maker -> price == 0 || sign * maker.price <= sign * price)
+                .sorted(Comparator.comparingLong(maker -> sign * maker.price))
+                .toList();
+    }
+
+    /** Each level offers its visible parts first, and then its hidden ones. */
+    private void killUnlessFillable(Order taker, long minQuantity) {
+        List<Order> makers = listMakers(taker.entry, taker.price);
+        List<Map.Entry<Order, Long>> parts = Stream.concat(
+                        makers.stream().map(maker -> Map.entry(maker, maker.getVisibleQuantity())),
+                        makers.stream()
+                                .map(maker -> Map.entry(maker, maker.getLeavesQuantity() - maker.getVisibleQuantity())))
+                .sorted(Comparator.comparingLong(part -> taker.isBuy() ? part.getKey().price : -part.getKey().price))
+                .toList();
         long availableQuantity = 0;
-        for (Order maker : makers) {
-            Reason reason = findReasonNotToTrade(taker, maker);
+        for (Map.Entry<Order, Long> part : parts) {
+            Reason reason = findReasonNotToTrade(taker, part.getKey());
             if (reason == Reason.NONE) {
-                availableQuantity += maker.getLeavesQuantity();
+                availableQuantity += part.getValue();
             } else if (reason != Reason.SELF_TRADE
                     || getPolicy(taker).selfTradePolicy() != SelfTradePolicy.CANCEL_RESTING) {
                 cancelOrder(taker, reason);
                 return;
             }
-            if (availableQuantity >= taker.quantity) {
+            if (availableQuantity >= minQuantity) {
                 return;
             }
         }
@@ -373,7 +399,12 @@ final class ReferenceModel {
         Reason reason = findReasonNotToTrade(taker, maker);
         SelfTradePolicy policy = getPolicy(taker).selfTradePolicy();
         if (reason == Reason.NONE) {
-            executeTrade(taker, maker, Math.min(taker.getLeavesQuantity(), maker.getLeavesQuantity()), maker.price);
+            long quantity = Math.min(taker.getLeavesQuantity(), maker.getVisibleQuantity());
+            executeTrade(taker, maker, quantity, maker.price);
+            maker.peakQuantity -= quantity;
+            if (maker.isOpen() && maker.peakQuantity == 0) {
+                restOrder(maker);
+            }
             return;
         }
         if (reason == Reason.SELF_TRADE && policy != SelfTradePolicy.CANCEL_INCOMING) {
@@ -421,6 +452,8 @@ final class ReferenceModel {
         boolean isKnownSymbol = TICK_SIZES.containsKey(request.symbol) || (isMass && request.symbol.isEmpty());
         boolean isKnownSide = "1256".indexOf(request.side) >= 0 || (isMass && request.side == 0);
         boolean ignoresRateLimit = isVersion4 && isReplace && !hasTerms && request.refusal == Reason.THROTTLED;
+        TestRequest entry = hasTarget ? target.entry : request;
+        boolean hidesNothing = entry.maxFloor == 0 && request.maxFloor >= request.quantity;
         List<Map.Entry<Reason, Boolean>> rules = List.of(
                 Map.entry(request.refusal, request.refusal != Reason.NONE && !ignoresRateLimit),
                 Map.entry(Reason.READ_ONLY_SESSION, policy.isDropCopy() && request.type != RequestType.MASS_STATUS),
@@ -473,7 +506,23 @@ final class ReferenceModel {
                         isNew
                                 && canRest(request)
                                 && policy.maxOpenOrders() != 0
-                                && getOpenOrders(request.sessionId).size() >= policy.maxOpenOrders()));
+                                && getOpenOrders(request.sessionId).size() >= policy.maxOpenOrders()),
+                Map.entry(
+                        Reason.ORDER_TERMS_MISMATCH,
+                        (request.isPostOnly && !entry.isPostOnly)
+                                || (request.maxFloor != 0 && request.maxFloor != entry.maxFloor && !hidesNothing)),
+                Map.entry(
+                        Reason.INVALID_MAX_FLOOR,
+                        hasTerms
+                                && entry.maxFloor != 0
+                                && (entry.maxFloor % LOT_SIZES.getOrDefault(request.symbol, 1) != 0
+                                        || request.quantity > 1000 * entry.maxFloor)),
+                Map.entry(
+                        Reason.POST_ONLY_WOULD_TRADE,
+                        hasTerms
+                                && entry.isPostOnly
+                                && !auctionSymbols.contains(request.symbol)
+                                && !listMakers(request, request.price).isEmpty()));
         return rules.stream()
                 .filter(Map.Entry::getValue)
                 .map(Map.Entry::getKey)

@@ -110,6 +110,26 @@ public record TestReport(
                 attributes);
     }
 
+    /** Keeps the routing fields, which precede the first zero byte. */
+    TestReport withoutTerms() {
+        return new TestReport(
+                recipientId,
+                sessionId,
+                inboundSeqNum,
+                kind,
+                requestType,
+                execType,
+                reason,
+                isLast,
+                fill,
+                order,
+                clOrdId,
+                origClOrdId,
+                symbol,
+                account,
+                attributes.split("\0", -1)[0]);
+    }
+
     /** Tells whether a sweep may write this report later than the command that caused it. */
     boolean isFromBulkCancel() {
         return requestType == RequestType.NONE

@@ -2,6 +2,7 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -25,6 +26,9 @@ public final class TestRequest {
     boolean isPossResend;
     long price;
     long quantity;
+    boolean isPostOnly;
+    long minQuantity;
+    long maxFloor;
     /** OrderID(37) as {@link MatchingFixture} numbers the orders, or 0. */
     long orderNumber;
 
@@ -94,6 +98,21 @@ public final class TestRequest {
         return this;
     }
 
+    TestRequest withPostOnly() {
+        isPostOnly = true;
+        return this;
+    }
+
+    TestRequest withMinQuantity(long minQuantity) {
+        this.minQuantity = minQuantity;
+        return withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL);
+    }
+
+    TestRequest withMaxFloor(long maxFloor) {
+        this.maxFloor = maxFloor;
+        return this;
+    }
+
     TestRequest withAttributes(String attributes) {
         this.attributes = attributes;
         return this;
@@ -143,6 +162,17 @@ public final class TestRequest {
                 .origClOrdId(origClOrdId)
                 .symbol(symbol)
                 .account(account)
-                .attributes(attributes);
+                .attributes(attributes + encodeTerms());
+    }
+
+    private String encodeTerms() {
+        String terms = encodeTerm(TermTags.EXEC_INST, isPostOnly ? TermTags.POST_ONLY : 0)
+                + encodeTerm(TermTags.MIN_QTY, minQuantity)
+                + encodeTerm(TermTags.MAX_FLOOR, maxFloor);
+        return terms.isEmpty() ? "" : "\0\0\0" + terms;
+    }
+
+    private static String encodeTerm(int tag, long value) {
+        return value == 0 ? "" : (char) tag + "\0" + (char) Long.toString(value).length() + value;
     }
 }

@@ -70,13 +70,14 @@ public final class Attributes {
         return length;
     }
 
-    /** Appends Parties, OrderAttributes and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
-    void addRegulatoryFields(FixMessage message, BitSet keptTags) {
+    /** Appends the terms, Parties, OrderAttributes and the fields with {@code keptTags}, as far as they fit. A message without any adds nothing. */
+    void addRegulatoryFields(FixMessage message, BitSet keptTags, OrderTerms terms) {
         lengthLimit = Math.min(
                 routingLength + AttributeFormat.MAX_REGULATORY_LENGTH,
                 Messages.MAX_ATTRIBUTES_LENGTH - ENTRY_HEADER_LENGTH);
         addEntry(AttributeFormat.SEPARATOR_TAG, 0);
         int emptyLength = length;
+        terms.addTerms(this);
         addedTags.clear();
         repeatedTag = Tags.NONE;
         for (int field = FixMessage.FIRST_FIELD_INDEX; field < message.getFieldLimit(); field++) {
@@ -136,13 +137,17 @@ public final class Attributes {
         return repeatedTag;
     }
 
+    /** Adds one of the {@link OrderTerms} unless {@code value} is 0. They come first, so they always fit. */
+    void addTerm(int tag, int value) {
+        if (value != 0) {
+            addNumber(tag, value);
+        }
+    }
+
     /** Adds RefTagID(371) if it fits, so that a refusal can name the field at fault. */
     void addRefTag(int refTag) {
-        int digitCount = AsciiEncoding.digitCount(refTag);
         startRefusalFields();
-        if (addEntry(Tags.REF_TAG_ID, digitCount)) {
-            buffer.putNaturalIntAscii(length - digitCount, refTag);
-        }
+        addNumber(Tags.REF_TAG_ID, refTag);
     }
 
     /** Adds one of the {@link RefusedTerms}, if {@code message} has it and it fits. */
@@ -150,6 +155,13 @@ public final class Attributes {
         if (message.hasField(tag)) {
             startRefusalFields();
             addField(tag, message.getBuffer(), message.getOffset(tag), message.getLength(tag));
+        }
+    }
+
+    private void addNumber(int tag, int value) {
+        int digitCount = AsciiEncoding.digitCount(value);
+        if (addEntry(tag, digitCount)) {
+            buffer.putNaturalIntAscii(length - digitCount, value);
         }
     }
 

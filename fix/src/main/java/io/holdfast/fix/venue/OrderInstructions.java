@@ -56,10 +56,12 @@ final class OrderInstructions {
     private OrderInstructions() {}
 
     /** Returns the first field that the venue can neither honour nor ignore, or {@link Tags#NONE}. */
-    static int findUnsupportedTag(FixMessage message, boolean isFillOrKill) {
+    static int findUnsupportedTag(FixMessage message, boolean isFillOrKill, OrderTerms terms) {
         for (int field = FixMessage.FIRST_FIELD_INDEX; field < message.getFieldLimit(); field++) {
             int tag = message.getTagAt(field);
-            if (RESTRICTED_TAGS.get(tag) && !hasNeutralValue(message, tag, isFillOrKill)) {
+            if (RESTRICTED_TAGS.get(tag)
+                    && !terms.hasTerm(tag)
+                    && !hasNeutralValue(message, tag, isFillOrKill, terms)) {
                 return tag;
             }
         }
@@ -67,10 +69,10 @@ final class OrderInstructions {
     }
 
     /** Tells whether the field asks only for what the order does without it. */
-    private static boolean hasNeutralValue(FixMessage message, int tag, boolean isFillOrKill) {
+    private static boolean hasNeutralValue(FixMessage message, int tag, boolean isFillOrKill, OrderTerms terms) {
         long quantity = message.getQuantity(Tags.ORDER_QTY);
         return switch (tag) {
-            case Tags.EXEC_INST -> hasNeutralExecInst(message, isFillOrKill);
+            case Tags.EXEC_INST -> hasNeutralExecInst(message, isFillOrKill, terms);
             case Tags.MIN_QTY ->
                 message.getQuantity(tag) >= 0 && message.getQuantity(tag) <= (isFillOrKill ? quantity : 1);
             case Tags.MAX_FLOOR, Tags.MAX_SHOW, Tags.DISPLAY_QTY -> message.getQuantity(tag) >= quantity;
@@ -85,10 +87,12 @@ final class OrderInstructions {
         };
     }
 
-    private static boolean hasNeutralExecInst(FixMessage message, boolean isFillOrKill) {
+    private static boolean hasNeutralExecInst(FixMessage message, boolean isFillOrKill, OrderTerms terms) {
         for (int index = 0; index < message.getLength(Tags.EXEC_INST); index++) {
             byte value = message.getBuffer().getByte(message.getOffset(Tags.EXEC_INST) + index);
-            if (NEUTRAL_EXEC_INSTS.indexOf(value) < 0 && !(value == ALL_OR_NONE && isFillOrKill)) {
+            if (NEUTRAL_EXEC_INSTS.indexOf(value) < 0
+                    && !(value == ALL_OR_NONE && isFillOrKill)
+                    && !terms.isHonouredExecInst(value)) {
                 return false;
             }
         }

@@ -7,6 +7,7 @@ import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.RegulatoryTags;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ public final class RegulatoryFieldWriter {
             return;
         }
         for (attributes.rewindCursor(); attributes.moveToNextEntry(); ) {
-            if (RegulatoryTags.isReportField(attributes.getTag(), version)) {
+            if (RegulatoryTags.isReportField(attributes.getTag(), version) || TermTags.isTermTag(attributes.getTag())) {
                 writeEntry(writer, attributes, version);
             }
         }

@@ -33,7 +33,7 @@ final class RejectCodes {
                     INSTRUMENT_MISMATCH,
                     IMMEDIATE_ORDER_IN_AUCTION,
                     UNSUPPORTED_INSTRUCTION -> 11;
-            case INVALID_QUANTITY -> 13;
+            case INVALID_QUANTITY, INVALID_MAX_FLOOR -> 13;
             case OUTSIDE_PRICE_BAND -> version == FixVersion.FIX_5_0_SP2 ? 16 : OTHER;
             default -> OTHER;
         };

@@ -48,6 +48,7 @@ public final class RequestTranslator {
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Attributes attributes = new Attributes();
     private final RequestIdentifiers identifiers = new RequestIdentifiers();
+    private final OrderTerms terms = new OrderTerms();
     private final BitSet regulatoryTags = new BitSet();
     private final IntSupplier clusterVersion;
     private int refTag;
@@ -158,10 +159,13 @@ public final class RequestTranslator {
     /** Returns the tag of a routing field that does not fit or of a repeated regulatory one, or {@link Tags#NONE}. */
     private int encodeAttributes(FixMessage message, RequestType requestType) {
         attributes.encodeFields(message);
+        terms.readTerms(
+                message,
+                (requestType == RequestType.NEW_ORDER || requestType == RequestType.REPLACE) && appliesOrderTerms());
         if (attributes.getOmittedTag() != Tags.NONE || Messages.isQuery(requestType)) {
             return attributes.getOmittedTag();
         }
-        attributes.addRegulatoryFields(message, regulatoryTags);
+        attributes.addRegulatoryFields(message, regulatoryTags, terms);
         rejectReason = SessionRejectReason.TAG_APPEARS_MORE_THAN_ONCE;
         return attributes.getRepeatedTag();
     }
@@ -212,6 +216,11 @@ public final class RequestTranslator {
         return fault == Reason.NONE && orderType == OrderType.LIMIT && price == 0 ? Reason.INVALID_PRICE : fault;
     }
 
+    /** The engine of an earlier version would ignore them. */
+    private boolean appliesOrderTerms() {
+        return clusterVersion.getAsInt() >= ClusterVersion.V5;
+    }
+
     /** A gateway of release 0.3.0 would send them to every recipient. */
     private boolean storesMifidFields() {
         return clusterVersion.getAsInt() >= ClusterVersion.V5;
@@ -247,7 +256,7 @@ public final class RequestTranslator {
     }
 
     private Reason checkInstructions(FixMessage message, boolean isFillOrKill) {
-        int unsupportedTag = OrderInstructions.findUnsupportedTag(message, isFillOrKill);
+        int unsupportedTag = OrderInstructions.findUnsupportedTag(message, isFillOrKill, terms);
         if (unsupportedTag == Tags.NONE) {
             return attributes.getOmittedTag() != Tags.NONE ? Reason.REGULATORY_FIELDS_LIMIT : Reason.NONE;
         }

@@ -24,6 +24,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RegulatoryFieldsTest {
     private static final String PARTIES = "453=2|448=LEI|447=D|452=1|802=1|523=DESK|803=2|448=C7|452=3|";
@@ -106,13 +108,13 @@ class RegulatoryFieldsTest {
     void refusalNamesItsTagBesideAnyAmountOfRegulatoryFields() {
         for (int length = 1; length <= 252; length++) {
             String fields = "526=" + "S".repeat(length) + "|453=4|" + ("448=" + "P".repeat(200) + "|").repeat(4);
-            assertThat(echoFields(fields + "18=6|", FixVersion.FIX_4_4)).contains(": tag 18|");
+            assertThat(echoFields(fields + "18=G|", FixVersion.FIX_4_4)).contains(": tag 18|");
         }
     }
 
     @Test
     void refusedTagIsNoRoutingField() {
-        int length = translate("G", "41=Z|" + Frames.ORDER + "18=6|");
+        int length = translate("G", "41=Z|" + Frames.ORDER + "18=G|");
         // The attributes have 8 bytes, and start with the separator.
         assertThat(request.getStringWithoutLengthAscii(length - 10, 5)).isEqualTo("\b\0\0\0\0");
     }
@@ -174,6 +176,35 @@ class RegulatoryFieldsTest {
                     assertThat(translator.getRefTag()).isEqualTo(tag);
                 });
         assertThat(translate("D", Frames.ORDER + PARTIES)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"18=1 6|, 18=6|, 18", "111=010.0|526=S|, 111=10|526=S|, 111", "59=3|110=20|, 110=20|, 110"})
+    void orderTermsAreEchoedInEveryVersionAndRefusedBeforeClusterVersion5(String fields, String expectedEcho, int tag) {
+        Frames.VERSIONS.forEach(version -> echoFields(fields, version));
+        assertThat(echoFields(fields, FixVersion.FIX_4_4)).contains("|" + expectedEcho);
+        assertThat(StoredMessages.decodeRequest(request).refusal()).isEqualTo(Reason.NONE);
+
+        translator = new RequestTranslator(() -> ClusterVersion.V4, List.of());
+        assertThat(echoFields(fields, FixVersion.FIX_4_4))
+                .contains("|103=11|", ": tag " + tag + "|")
+                .doesNotContain("|" + tag + "=");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "18=6 G|, 18",
+        "59=3|18=6|, 18",
+        "59=4|111=10|, 111",
+        "111=0|, 111",
+        "59=2|18=6|, 18",
+        "59=7|111=10|, 111",
+        "111=2.5|, 111",
+        "110=20|, 110",
+        "59=3|110=101|, 110"
+    })
+    void orderTermThatCannotBeHonouredIsRefused(String fields, int tag) {
+        assertThat(echoFields(fields, FixVersion.FIX_4_4)).contains("|103=11|", ": tag " + tag + "|");
     }
 
     @Test

@@ -21,6 +21,7 @@ final class MessageEncoder {
     /** Holds any two messages of a broker. */
     private static final int RESERVED_LENGTH = 4096;
 
+    private static final char EXEC_INST_POST_ONLY = '6';
     private static final char SCOPE_ONE_SYMBOL = '1';
     private static final char ISIN_SOURCE = '4';
     private static final char APPL_VER_ID_FIX_5_0_SP2 = '9';
@@ -171,6 +172,15 @@ final class MessageEncoder {
             writer.putPrice(Tags.PRICE, request.getPriceTicks() * tickSizes[request.getSymbol()]);
         }
         writer.putChar(Tags.TIME_IN_FORCE, (char) request.getTimeInForce());
+        if (request.isPostOnly()) {
+            writer.putChar(Tags.EXEC_INST, EXEC_INST_POST_ONLY);
+        }
+        if (request.getMinQuantity() != 0) {
+            writer.putLong(Tags.MIN_QTY, request.getMinQuantity());
+        }
+        if (request.getMaxFloor() != 0) {
+            writer.putLong(Tags.MAX_FLOOR, request.getMaxFloor());
+        }
         fieldSets.putFields(writer, request.getFieldSet());
     }
 

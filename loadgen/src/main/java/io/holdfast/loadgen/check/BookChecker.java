@@ -96,6 +96,8 @@ final class BookChecker {
             order.applyRequest(report.session.getEvent(event.getLink(), request), event);
             taker = order;
             uncrossTicks = 0;
+        } else if (event.getExecType() == Codes.TRADE) {
+            order.applyFill(event);
         }
         order.leavesQuantity = event.getLeavesQuantity();
         if (order.leavesQuantity > 0) {

@@ -3,6 +3,7 @@ package io.holdfast.loadgen.check;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** One order of a {@link BookChecker}. */
 final class BookOrder {
@@ -19,6 +20,9 @@ final class BookOrder {
     /** Of the last report that proves the order to be live. A bulk cancel takes effect some time before its report. */
     long lastLiveExecId;
 
+    /** Null without a MaxFloor. */
+    private @Nullable Peak peak;
+
     BookOrder(boolean isBuy) {
         this.isBuy = isBuy;
     }
@@ -32,10 +36,21 @@ final class BookOrder {
         return getSignedLimit() >= (isBuy ? ticks : -ticks);
     }
 
+    void applyFill(Event fill) {
+        if (peak != null && peak.applyFill(fill)) {
+            priorityExecId = fill.getExecId();
+        }
+    }
+
     /** Takes the acknowledgement of a new order or a replace. */
     void applyRequest(Event request, Event report) {
         if (request.getPriceTicks() != priceTicks || report.getLeavesQuantity() >= leavesQuantity) {
             priorityExecId = report.getExecId();
+            if (peak != null) {
+                peak.refill();
+            } else if (request.getMaxFloor() != 0) {
+                peak = new Peak(request);
+            }
         }
         isMarket = request.getOrdType() == Codes.MARKET;
         priceTicks = request.getPriceTicks();

@@ -49,5 +49,7 @@ public enum Counter {
     /** Auctions with at least one trade. */
     UNCROSSES,
     /** Those of them whose book the reports determine exactly. */
-    EXACT_UNCROSSES
+    EXACT_UNCROSSES,
+    /** Fills of orders that are post-only, or have a MaxFloor or a MinQty. */
+    FILLS_WITH_ORDER_TERMS
 }

@@ -218,6 +218,6 @@ final class FeedChecker {
                 instrument.symbol(),
                 order.side == Codes.BUY ? Side.BUY : Side.SELL,
                 order.priceTicks * instrument.tickSize(),
-                order.getLeavesQuantity());
+                order.getVisibleQuantity());
     }
 }

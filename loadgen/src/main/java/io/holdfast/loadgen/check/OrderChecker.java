@@ -131,11 +131,26 @@ final class OrderChecker {
                     report,
                     "filled at " + report.getPriceTicks() + " ticks, limit " + order.priceTicks);
         }
+        checkTermsOfFill(report, order);
         order.applyFill(report);
         if (Codes.isOpen(report.getOrdStatus()) && pendingRequests.followsNotice(report, order)) {
             findings.addViolation(ViolationKind.PENDING_STATUS_MISSING, report, order);
         }
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);
+    }
+
+    private void checkTermsOfFill(Event fill, OrderState order) {
+        if (order.isPostOnly || order.peak != null || order.minQuantity != 0) {
+            findings.incrementCounter(Counter.FILLS_WITH_ORDER_TERMS);
+        }
+        if (order.isPostOnly && fill.hasFlag(Event.REMOVED_LIQUIDITY)) {
+            findings.addViolation(ViolationKind.ORDER_TERMS_IGNORED, fill, "a post-only order removed liquidity");
+        } else if (order.peak != null
+                && fill.hasFlag(Event.ADDED_LIQUIDITY)
+                && fill.getLastQuantity() > order.getVisibleQuantity()) {
+            findings.addViolation(
+                    ViolationKind.ORDER_TERMS_IGNORED, fill, "exceeds the visible " + order.getVisibleQuantity());
+        }
     }
 
     private void checkTradeCancel(Event report) {
@@ -164,6 +179,9 @@ final class OrderChecker {
             cancelChecker.checkUnsolicitedCancel(order, report);
         } else if (order.timeInForce == Codes.FILL_OR_KILL && order.cumulativeQuantity > 0) {
             findings.addViolation(ViolationKind.TIME_IN_FORCE_IGNORED, report, "fill-or-kill order filled in part");
+        } else if (order.cumulativeQuantity > 0 && order.cumulativeQuantity < order.minQuantity) {
+            findings.addViolation(
+                    ViolationKind.ORDER_TERMS_IGNORED, report, "filled below MinQty " + order.minQuantity);
         }
         order.status = report.getExecType();
         compareWithModel(report, order, ViolationKind.WRONG_ARITHMETIC);

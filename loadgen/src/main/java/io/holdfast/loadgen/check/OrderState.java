@@ -2,6 +2,7 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
+import org.jspecify.annotations.Nullable;
 
 /** An accepted order, as its requests and the reports so far describe it. */
 final class OrderState {
@@ -14,6 +15,11 @@ final class OrderState {
     final byte side;
     final byte timeInForce;
     final boolean isMarket;
+    final boolean isPostOnly;
+    final int minQuantity;
+
+    /** Null without a MaxFloor. */
+    final @Nullable Peak peak;
 
     /** The new order or the last accepted replace. */
     int termsRequestIndex;
@@ -37,11 +43,17 @@ final class OrderState {
         side = request.getSide();
         timeInForce = request.getTimeInForce();
         isMarket = request.getOrdType() == Codes.MARKET;
+        isPostOnly = request.isPostOnly();
+        minQuantity = request.getMinQuantity();
+        peak = request.getMaxFloor() == 0 ? null : new Peak(request);
         applyTerms(request);
     }
 
     /** Takes the ClOrdID, quantity and price of a new order or a replace, which ends the order at CumQty or less. */
     void applyTerms(Event request) {
+        if (peak != null && (request.getPriceTicks() != priceTicks || request.getOrderQuantity() >= quantity)) {
+            peak.refill();
+        }
         termsRequestIndex = request.getIndex();
         currentClOrdId = request.getClOrdId();
         quantity = Math.max(request.getOrderQuantity(), cumulativeQuantity);
@@ -53,6 +65,9 @@ final class OrderState {
     }
 
     void applyFill(Event fill) {
+        if (peak != null) {
+            peak.applyFill(fill);
+        }
         cumulativeQuantity += fill.getLastQuantity();
         notionalTicks += (long) fill.getLastQuantity() * fill.getPriceTicks();
         status = cumulativeQuantity >= quantity ? Codes.FILLED : Codes.PARTIALLY_FILLED;
@@ -83,6 +98,10 @@ final class OrderState {
 
     int getLeavesQuantity() {
         return isOpen() ? quantity - cumulativeQuantity : 0;
+    }
+
+    int getVisibleQuantity() {
+        return peak == null ? getLeavesQuantity() : peak.getVisibleQuantity(getLeavesQuantity());
     }
 
     boolean hasOrderIdOf(Event report) {

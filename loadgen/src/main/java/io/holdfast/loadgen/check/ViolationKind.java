@@ -43,6 +43,8 @@ public enum ViolationKind {
     TIME_IN_FORCE_IGNORED("matching"),
     /** A fill passed over a better or earlier order, was not at the resting order's price, or came from a crossed book. */
     PRIORITY_IGNORED("matching"),
+    /** A post-only order removed liquidity, a fill took hidden quantity before its refill, or less than MinQty traded. */
+    ORDER_TERMS_IGNORED("matching"),
     /** An uncross has several prices, or another price or volume than the rules give. */
     WRONG_UNCROSS("matching"),
     /** A trade does not have one buyer and one seller at the same symbol, price and quantity. */

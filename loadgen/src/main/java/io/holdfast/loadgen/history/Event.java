@@ -84,6 +84,9 @@ public final class Event {
     private static final int ANSWERED_TIME = TRADE_ID;
     private static final int REQUEST_ORDER_ID = CUMULATIVE_QUANTITY;
     private static final int REQUEST_FIELD_SET = LAST_QUANTITY;
+    private static final int MAX_FLOOR = ORDER_ID;
+    private static final int MIN_QUANTITY = BODY_HASH;
+    private static final int IS_POST_ONLY = AVERAGE_PRICE;
     private static final int RANGE_BEGIN = CL_ORD_ID;
     private static final int RANGE_END = ORIG_CL_ORD_ID;
 
@@ -364,6 +367,32 @@ public final class Event {
 
     public void setTimeInForce(byte value) {
         buffer.putByte(offset + TIME_IN_FORCE, value);
+    }
+
+    /** Of a new order, or 0. */
+    public int getMaxFloor() {
+        return buffer.getInt(offset + MAX_FLOOR);
+    }
+
+    public void setMaxFloor(int value) {
+        buffer.putInt(offset + MAX_FLOOR, value);
+    }
+
+    /** Of a new order, or 0. */
+    public int getMinQuantity() {
+        return buffer.getInt(offset + MIN_QUANTITY);
+    }
+
+    public void setMinQuantity(int value) {
+        buffer.putInt(offset + MIN_QUANTITY, value);
+    }
+
+    public boolean isPostOnly() {
+        return buffer.getByte(offset + IS_POST_ONLY) != 0;
+    }
+
+    public void setPostOnly() {
+        buffer.putByte(offset + IS_POST_ONLY, (byte) 1);
     }
 
     /** Returns the OrderID that a request names or that its acceptance showed, or 0 if that was not recorded. */

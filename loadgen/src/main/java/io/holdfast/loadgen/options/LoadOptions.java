@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount how many event loops share the sessions; 0 chooses by the rate and the machine
  * @param usesRegulatoryFields orders have those fields and include short sales, and half of the cancels and replaces name the OrderID alone
  * @param usesLongFields IDs have 40 characters, and regulatory fields include up to twelve parties
+ * @param orderTermsRatio the part of the orders that are post-only, have a MaxFloor or have a MinQty, where their type allows it
  * @param tlsContext null for plain TCP
  * @param feeds null for a run without subscribers of market data
  */
@@ -30,6 +31,7 @@ public record LoadOptions(
         TrafficShape traffic,
         boolean usesRegulatoryFields,
         boolean usesLongFields,
+        double orderTermsRatio,
         SessionSettings sessions,
         Misbehavior misbehavior,
         AuditSettings audit,
@@ -41,6 +43,7 @@ public record LoadOptions(
         Ranges.checkRange("duration in seconds", (double) duration.toSeconds(), 0, 86_400);
         Ranges.checkRange("warmUp in seconds", (double) warmUp.toSeconds(), 0, 86_400);
         Ranges.checkRange("restingOrderCount", restingOrderCount, 0, Integer.MAX_VALUE);
+        Ranges.checkRange("orderTermsRatio", orderTermsRatio, 0, 1);
         Ranges.checkRange("threadCount", threadCount, 0, 256);
     }
 
@@ -60,6 +63,7 @@ public record LoadOptions(
         private TrafficShape traffic = TrafficShape.DEFAULT;
         private boolean usesRegulatoryFields;
         private boolean usesLongFields;
+        private double orderTermsRatio;
         private VenueRules rules = VenueRules.UNKNOWN;
         private SessionSettings sessions = SessionSettings.DEFAULT;
         private Misbehavior misbehavior = Misbehavior.NONE;
@@ -122,6 +126,11 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setOrderTermsRatio(double orderTermsRatio) {
+            this.orderTermsRatio = orderTermsRatio;
+            return this;
+        }
+
         public Builder setRules(VenueRules rules) {
             this.rules = rules;
             return this;
@@ -169,6 +178,7 @@ public record LoadOptions(
                     traffic,
                     usesRegulatoryFields,
                     usesLongFields,
+                    orderTermsRatio,
                     sessions,
                     misbehavior,
                     audit,

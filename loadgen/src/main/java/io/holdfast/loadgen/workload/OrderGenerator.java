@@ -58,6 +58,7 @@ public final class OrderGenerator {
     private final Misbehavior misbehavior;
     private final RequestMix mix;
     private final boolean usesRegulatoryFields;
+    private final double orderTermsRatio;
     private final Limits[] limits;
     private final WeightedSampler symbolSampler;
     private final EarlierRequestSampler earlierRequests;
@@ -70,6 +71,7 @@ public final class OrderGenerator {
         this.misbehavior = options.misbehavior();
         this.mix = options.traffic().mix();
         this.usesRegulatoryFields = options.usesRegulatoryFields();
+        this.orderTermsRatio = options.orderTermsRatio();
         this.limits = options.venue().instruments().stream().map(Limits::of).toArray(Limits[]::new);
         this.symbolSampler = new WeightedSampler(WeightedSampler.createZipfWeights(
                 limits.length, options.traffic().hotSymbolShare()));
@@ -101,6 +103,7 @@ public final class OrderGenerator {
         Event request = appendNewOrder(trader, intendedNs);
         request.setTimeInForce(random.nextDouble() < GOOD_TILL_CANCEL_RATIO ? Codes.GOOD_TILL_CANCEL : Codes.DAY);
         setPassivePrice(request);
+        addOrderTerms(request);
         trader.openOrders().addInt(request.getIndex());
     }
 
@@ -158,6 +161,7 @@ public final class OrderGenerator {
         }
         request.setTimeInForce(AGGRESSIVE_TIMES_IN_FORCE[kind]);
         setPrice(request, -random.nextInt(1, MAX_CROSSING_TICKS));
+        addOrderTerms(request);
         if (request.getTimeInForce() == Codes.DAY) {
             trader.openOrders().addInt(request.getIndex());
         }
@@ -182,7 +186,35 @@ public final class OrderGenerator {
         return request;
     }
 
+    /** Without order terms it draws nothing, which keeps the requests of a seed. */
+    private boolean drawOrderTerms() {
+        return orderTermsRatio > 0 && random.nextDouble() < orderTermsRatio;
+    }
+
+    private void addOrderTerms(Event request) {
+        int lotSize = limits[request.getSymbol()].lotSize();
+        int lotCount = request.getOrderQuantity() / lotSize;
+        if (!drawOrderTerms() || request.getTimeInForce() == Codes.FILL_OR_KILL || lotCount < 2) {
+            return;
+        }
+        if (request.getTimeInForce() == Codes.IMMEDIATE_OR_CANCEL) {
+            request.setMinQuantity(lotSize * random.nextInt(2, lotCount + 1));
+            return;
+        }
+        int kind = random.nextInt(4);
+        if (kind < 2) {
+            request.setPostOnly();
+        }
+        if (kind > 0) {
+            request.setMaxFloor(lotSize * random.nextInt(Math.max(1, lotCount / 8), lotCount));
+        }
+    }
+
     private void generateExtraRequests(Trader trader, long intendedNs) {
+        // Terms matter only where orders meet.
+        if (drawOrderTerms() && random.nextDouble() < orderTermsRatio) {
+            generateAggressiveOrder(trader, intendedNs);
+        }
         if (random.nextDouble() < STATUS_RATIO && findOpenOrder(trader) != NOT_FOUND) {
             generateStatusRequest(trader, order, intendedNs);
         }

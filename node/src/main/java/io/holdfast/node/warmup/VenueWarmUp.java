@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class VenueWarmUp {
     private static final int MAX_IN_FLIGHT_COUNT = 1024;
     private static final int RATE = 40_000;
+    /** Their first use must not discard compiled code, and they must stay too rare to be inlined. */
+    private static final double ORDER_TERMS_RATIO = 0.02;
+
     private static final int RESTING_ORDER_COUNT = 2_000;
     private static final double DISCONNECTS_PER_SECOND = 8;
     private static final int LEARNER_LEADER_CHANGE_COUNT = 6;
@@ -164,6 +167,7 @@ final class VenueWarmUp {
                 .toList();
         return LoadOptions.builder(VenueDescription.of(entries, config.instruments(), config.sessions()))
                 .setRate(RATE)
+                .setOrderTermsRatio(ORDER_TERMS_RATIO)
                 .setWarmUp(Duration.ZERO)
                 .setDuration(MAX_LOAD_DURATION)
                 .setRestingOrderCount(RESTING_ORDER_COUNT)

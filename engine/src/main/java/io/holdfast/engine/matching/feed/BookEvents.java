@@ -49,20 +49,20 @@ public final class BookEvents {
         publishOrder(sessionId, order);
     }
 
-    public void onOrderReduced(int order, int leavesQuantity) {
+    public void onOrderReduced(int order, int visibleQuantity) {
         if (!orders.isInLevel(order)) {
             // It is parked.
             return;
         }
         countMessages(1);
         if (listener != null) {
-            listener.onOrderReduced(orders.getOrderId(order), leavesQuantity);
+            listener.onOrderReduced(orders.getOrderId(order), visibleQuantity);
         }
     }
 
     /** Precedes the fill of the resting {@code order}. */
     public void onOrderExecuted(int order, long tradeId, long price, int quantity) {
-        countMessages(quantity < orders.getLeavesQuantity(order) ? 1 : 0);
+        countMessages(quantity < orders.getVisibleQuantity(order) ? 1 : 0);
         if (listener != null) {
             listener.onOrderExecuted(orders.getOrderId(order), tradeId, price, quantity);
         }
@@ -78,15 +78,19 @@ public final class BookEvents {
     /** Precedes the fills of two resting orders. The feed shows the trade once, so it only reduces or removes the second. */
     public void onAuctionTrade(int buyOrder, int sellOrder, long tradeId, long price, int quantity) {
         if (!isVisible(buyOrder) && !isVisible(sellOrder)) {
-            countMessages(1);
-            if (listener != null) {
-                listener.onHiddenTrade(orders.getInstrumentIndex(buyOrder), tradeId, price, quantity);
-            }
+            onHiddenTrade(orders.getInstrumentIndex(buyOrder), tradeId, price, quantity);
             return;
         }
         onOrderExecuted(isVisible(sellOrder) ? sellOrder : buyOrder, tradeId, price, quantity);
         if (isVisible(sellOrder) && isVisible(buyOrder) && quantity < orders.getLeavesQuantity(buyOrder)) {
             onOrderReduced(buyOrder, orders.getLeavesQuantity(buyOrder) - quantity);
+        }
+    }
+
+    public void onHiddenTrade(int instrumentIndex, long tradeId, long price, int quantity) {
+        countMessages(1);
+        if (listener != null) {
+            listener.onHiddenTrade(instrumentIndex, tradeId, price, quantity);
         }
     }
 
@@ -206,7 +210,7 @@ public final class BookEvents {
                     orders.isBuy(order),
                     orders.isGoodTillCancel(order),
                     orders.getPrice(order),
-                    orders.getLeavesQuantity(order));
+                    orders.getVisibleQuantity(order));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.holdfast.engine.matching.order;
 
+import io.holdfast.engine.matching.table.Attributes;
+import io.holdfast.protocol.TermTags;
+import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.TimeInForce;
 
 /**
@@ -13,5 +16,20 @@ public record ExtendedTerms(boolean isPostOnly, int timeInForce, int maxFloor, i
 
     ExtendedTerms withTimeInForce(TimeInForce newTimeInForce) {
         return new ExtendedTerms(isPostOnly, newTimeInForce.value(), maxFloor, minQuantity, expireEpochDay);
+    }
+
+    /** Returns the terms that a gateway has put in the attributes of {@code request}. */
+    public static ExtendedTerms readTerms(Request request) {
+        Attributes attributes = request.attributes;
+        if (!attributes.hasTerms()) {
+            return NONE;
+        }
+        boolean isLimit = request.orderType == OrderType.LIMIT;
+        return new ExtendedTerms(
+                isLimit && attributes.findTerm(TermTags.EXEC_INST) == TermTags.POST_ONLY,
+                0,
+                isLimit ? attributes.findTerm(TermTags.MAX_FLOOR) : 0,
+                request.timeInForce == TimeInForce.IMMEDIATE_OR_CANCEL ? attributes.findTerm(TermTags.MIN_QTY) : 0,
+                0);
     }
 }

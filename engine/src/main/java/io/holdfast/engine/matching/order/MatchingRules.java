@@ -69,6 +69,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** Otherwise the terms in a request's attributes have no effect. */
+    public boolean appliesOrderTerms() {
+        return isActive(ClusterVersion.V5);
+    }
+
     private boolean isActive(int clusterVersion) {
         if (seenVersion < clusterVersion) {
             seenVersion = version.getVersion();

@@ -23,6 +23,8 @@ final class OrderExtensions {
     private static final int MAX_FLOOR = 16;
     private static final int MIN_QUANTITY = 20;
     private static final int EXPIRE_EPOCH_DAY = 24;
+    /** The part of a resting order's LeavesQty that it does not display now. */
+    private static final int HIDDEN_QUANTITY = 28;
 
     /** A record, and about its share of the index. */
     static final int BYTES_PER_ORDER = RECORD_SIZE + 16;
@@ -58,6 +60,18 @@ final class OrderExtensions {
 
     int getTimeInForce(int order) {
         return records.getInt(findRecord(order), TIME_IN_FORCE);
+    }
+
+    int getMaxFloor(int order) {
+        return records.getInt(findRecord(order), MAX_FLOOR);
+    }
+
+    int getHiddenQuantity(int order) {
+        return records.getInt(findRecord(order), HIDDEN_QUANTITY);
+    }
+
+    void setHiddenQuantity(int order, int quantity) {
+        records.putInt(findRecord(order), HIDDEN_QUANTITY, quantity);
     }
 
     void setTerms(int order, ExtendedTerms terms) {

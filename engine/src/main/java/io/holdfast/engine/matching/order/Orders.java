@@ -188,6 +188,26 @@ public final class Orders extends RecordPool {
         return hasExtendedTerms(order) ? extensions.getTerms(order) : ExtendedTerms.NONE;
     }
 
+    /** Returns 0 for an order that displays all of its quantity. */
+    public int getMaxFloor(int order) {
+        return hasExtendedTerms(order) ? extensions.getMaxFloor(order) : 0;
+    }
+
+    /** Of a resting order. */
+    public int getHiddenQuantity(int order) {
+        return hasExtendedTerms(order) ? extensions.getHiddenQuantity(order) : 0;
+    }
+
+    /** The order must have a MaxFloor. */
+    public void setHiddenQuantity(int order, int quantity) {
+        extensions.setHiddenQuantity(order, quantity);
+    }
+
+    /** Of a resting order. */
+    public int getVisibleQuantity(int order) {
+        return getLeavesQuantity(order) - getHiddenQuantity(order);
+    }
+
     /** Tells whether {@link #setTerms} can keep every regulatory field. */
     public boolean hasRoomForAttributes(int order, Request request) {
         return request.attributes.isEmpty()

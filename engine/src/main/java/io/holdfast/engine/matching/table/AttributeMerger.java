@@ -25,13 +25,13 @@ public final class AttributeMerger {
 
     /** Tells whether an order may have the regulatory fields of {@link #mergeAttributes}. */
     public boolean fitsRegulatoryLimit(Attributes request, Attributes order) {
-        int requestStart = findEntry(request, AttributeFormat.SEPARATOR_TAG, 0);
+        int requestStart = request.findEntry(AttributeFormat.SEPARATOR_TAG, 0);
         int regulatoryLength = request.length - requestStart;
-        for (int position = findEntry(order, AttributeFormat.SEPARATOR_TAG, 0);
+        for (int position = order.findEntry(AttributeFormat.SEPARATOR_TAG, 0);
                 position < order.length;
-                position = findEntryEnd(order, position)) {
-            if (findEntry(request, getTag(order, position), requestStart) == request.length) {
-                regulatoryLength += findEntryEnd(order, position) - position;
+                position = order.findEntryEnd(position)) {
+            if (request.findEntry(order.getTag(position), requestStart) == request.length) {
+                regulatoryLength += order.findEntryEnd(position) - position;
             }
         }
         return regulatoryLength <= AttributeFormat.MAX_REGULATORY_LENGTH;
@@ -47,15 +47,15 @@ public final class AttributeMerger {
         if (request.hasSameValue(order) && version.isAtLeast(ClusterVersion.V5)) {
             return request;
         }
-        int requestStart = findEntry(request, AttributeFormat.SEPARATOR_TAG, 0);
-        int orderStart = findEntry(order, AttributeFormat.SEPARATOR_TAG, 0);
+        int requestStart = request.findEntry(AttributeFormat.SEPARATOR_TAG, 0);
+        int orderStart = order.findEntry(AttributeFormat.SEPARATOR_TAG, 0);
         merged.clear();
         appendBytes(requestStart == 0 ? order : request, 0, requestStart == 0 ? orderStart : requestStart);
-        for (int position = requestStart; position < request.length; position = findEntryEnd(request, position)) {
+        for (int position = requestStart; position < request.length; position = request.findEntryEnd(position)) {
             appendRegulatoryEntry(request, position);
         }
-        for (int position = orderStart; position < order.length; position = findEntryEnd(order, position)) {
-            if (findEntry(request, getTag(order, position), requestStart) == request.length) {
+        for (int position = orderStart; position < order.length; position = order.findEntryEnd(position)) {
+            if (request.findEntry(order.getTag(position), requestStart) == request.length) {
                 appendRegulatoryEntry(order, position);
             }
         }
@@ -71,7 +71,7 @@ public final class AttributeMerger {
     public Attributes mergeDropCopyAttributes(Attributes request, Attributes order) {
         Attributes answer = mergeAttributes(request, order);
         int length = answer.length;
-        if (findEntry(request, AttributeFormat.SEPARATOR_TAG, 0) == 0 || length > getRegulatoryEnd()) {
+        if (request.findEntry(AttributeFormat.SEPARATOR_TAG, 0) == 0 || length > getRegulatoryEnd()) {
             return answer;
         }
         System.arraycopy(
@@ -92,8 +92,8 @@ public final class AttributeMerger {
     }
 
     private void appendRegulatoryEntry(Attributes source, int start) {
-        int end = findEntryEnd(source, start);
-        int tag = getTag(source, start);
+        int end = source.findEntryEnd(start);
+        int tag = source.getTag(start);
         boolean isWholeFieldRequired = version.isAtLeast(ClusterVersion.V4);
         if (tag == AttributeFormat.TRUNCATION_TAG
                 || (isWholeFieldRequired && !isComplete && tag == omittedTag)
@@ -112,31 +112,12 @@ public final class AttributeMerger {
         merged.length += end - start;
     }
 
-    /** Returns the position of the first entry with {@code tag} from {@code start} on, or the length. */
-    private static int findEntry(Attributes attributes, int tag, int start) {
-        int position = start;
-        while (position < attributes.length && getTag(attributes, position) != tag) {
-            position = findEntryEnd(attributes, position);
-        }
-        return position;
-    }
-
     /** Parties take consecutive entries with one tag, which can end inside a party. */
     private static int findFieldEnd(Attributes attributes, int start) {
         int end = start;
-        while (end < attributes.length && getTag(attributes, end) == getTag(attributes, start)) {
-            end = findEntryEnd(attributes, end);
+        while (end < attributes.length && attributes.getTag(end) == attributes.getTag(start)) {
+            end = attributes.findEntryEnd(end);
         }
         return end;
-    }
-
-    private static int getTag(Attributes attributes, int position) {
-        return ByteArrays.getUnsignedShort(attributes.field, Attributes.LENGTH_SIZE + position);
-    }
-
-    private static int findEntryEnd(Attributes attributes, int position) {
-        int valueLength =
-                Byte.toUnsignedInt(attributes.field[Attributes.LENGTH_SIZE + position + AttributeFormat.LENGTH_OFFSET]);
-        return Math.min(attributes.length, position + ENTRY_HEADER_LENGTH + valueLength);
     }
 }

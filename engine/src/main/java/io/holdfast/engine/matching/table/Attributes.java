@@ -2,6 +2,7 @@ package io.holdfast.engine.matching.table;
 
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TermTags;
 import java.util.Arrays;
 
 /** The FIX fields that a request carries into its reports, held as their SBE field: the length, then the value. */
@@ -53,6 +54,70 @@ public final class Attributes {
         System.arraycopy(field, LENGTH_SIZE + entryLength, field, LENGTH_SIZE, length);
         completeField();
         return true;
+    }
+
+    /** Returns the value of one of a request's {@link TermTags}, or 0 if it is absent or malformed. */
+    public int findTerm(int tag) {
+        for (int position = findTermsStart(); isTermAt(position); position = findEntryEnd(position)) {
+            if (getTag(position) == tag) {
+                return parseNumber(position + AttributeFormat.ENTRY_HEADER_LENGTH, findEntryEnd(position));
+            }
+        }
+        return 0;
+    }
+
+    public boolean hasTerms() {
+        return length != 0 && isTermAt(findTermsStart());
+    }
+
+    /** Removes a request's {@link TermTags}, and the separator if nothing else follows it. */
+    public void removeTerms() {
+        int start = findTermsStart();
+        int end = start;
+        while (isTermAt(end)) {
+            end = findEntryEnd(end);
+        }
+        System.arraycopy(field, LENGTH_SIZE + end, field, LENGTH_SIZE + start, length - end);
+        length = end == length && end != start ? start - AttributeFormat.ENTRY_HEADER_LENGTH : length - (end - start);
+        completeField();
+    }
+
+    int getTag(int position) {
+        return ByteArrays.getUnsignedShort(field, LENGTH_SIZE + position);
+    }
+
+    int findEntryEnd(int position) {
+        int valueLength = Byte.toUnsignedInt(field[LENGTH_SIZE + position + AttributeFormat.LENGTH_OFFSET]);
+        return Math.min(length, position + AttributeFormat.ENTRY_HEADER_LENGTH + valueLength);
+    }
+
+    /** Returns the position of the first entry with {@code tag} from {@code start} on, or the length. */
+    int findEntry(int tag, int start) {
+        int position = start;
+        while (position < length && getTag(position) != tag) {
+            position = findEntryEnd(position);
+        }
+        return position;
+    }
+
+    private int findTermsStart() {
+        return Math.min(length, findEntry(AttributeFormat.SEPARATOR_TAG, 0) + AttributeFormat.ENTRY_HEADER_LENGTH);
+    }
+
+    private boolean isTermAt(int position) {
+        return position < length && TermTags.isTermTag(getTag(position));
+    }
+
+    private int parseNumber(int start, int end) {
+        long value = 0;
+        for (int position = start; position < end; position++) {
+            int digit = field[LENGTH_SIZE + position] - '0';
+            value = value * 10 + digit;
+            if (digit < 0 || digit > 9 || value > Integer.MAX_VALUE) {
+                return 0;
+            }
+        }
+        return (int) value;
     }
 
     /** Returns the offset at which the field ends. */

@@ -1,0 +1,36 @@
+package io.holdfast.loadgen.check;
+
+import io.holdfast.loadgen.history.Event;
+
+/** The visible part of one order, as its MaxFloor and its reports determine it. */
+final class Peak {
+    private final int maxFloor;
+
+    /** What incoming orders may take before the next refill. */
+    private int remainingQuantity;
+
+    /** {@code request} is the new order. */
+    Peak(Event request) {
+        maxFloor = request.getMaxFloor();
+        remainingQuantity = maxFloor;
+    }
+
+    int getVisibleQuantity(int leavesQuantity) {
+        return Math.min(remainingQuantity, leavesQuantity);
+    }
+
+    /** The order has lost its priority through a replace. */
+    void refill() {
+        remainingQuantity = maxFloor;
+    }
+
+    /** Tells whether {@code fill} has caused a refill. Neither an incoming order nor an auction takes from the visible part. */
+    boolean applyFill(Event fill) {
+        remainingQuantity -= fill.hasFlag(Event.ADDED_LIQUIDITY) ? fill.getLastQuantity() : 0;
+        boolean isUsedUp = remainingQuantity <= 0;
+        if (isUsedUp) {
+            refill();
+        }
+        return isUsedUp;
+    }
+}
