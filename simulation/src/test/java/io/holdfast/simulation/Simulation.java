@@ -111,7 +111,7 @@ final class Simulation {
                 new SiteSchedule(simulation, random).injectFaults();
             } else if (ReplacementSchedule.isUsedBy(seed, plan)) {
                 new ReplacementSchedule(simulation, random).injectFaults();
-            } else if (LagSchedule.isUsedBy(seed, plan) && !OverloadSchedule.isUsedBy(seed)) {
+            } else if (LagSchedule.isUsedBy(seed, plan)) {
                 new LagSchedule(simulation, random).injectFaults();
             } else if (LateCopySchedule.isUsedBy(seed)) {
                 new LateCopySchedule(simulation, random).injectFaults();

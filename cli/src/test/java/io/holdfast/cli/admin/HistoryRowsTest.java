@@ -26,6 +26,29 @@ class HistoryRowsTest {
                         "no majority: " + StatusView.toMillis(3 * SECOND_NS));
     }
 
+    @Test
+    void mergesOverlappingOverloadsOfAllGatewaysAndKeepsOneWithoutEnd() {
+        List<HistoryEvent> events = List.of(
+                HistoryEvent.ofEpochNanos(SECOND_NS),
+                createOverloadEvent(1, 4, "A", 30),
+                createOverloadEvent(2, 5, "B", 40),
+                createOverloadEvent(3, 1, "A", 20),
+                HistoryEvent.ofEpochNanos(60 * SECOND_NS));
+
+        assertThat(HistoryRows.mergeEvents(History.Topic.OVERLOADS, events, 10))
+                .extracting(row -> row.getValues().get("duration_ms") + " "
+                        + row.getValues().get("rejects") + " " + row.getValues().get("firms"))
+                .containsExactly(StatusView.toMillis(6 * SECOND_NS) + " 90 A (50), B (40)", "null null null");
+    }
+
+    private static HistoryEvent createOverloadEvent(int timeS, int durationS, String firm, long rejectCount) {
+        return HistoryEvent.ofEpochNanos(timeS * SECOND_NS)
+                .addDuration("duration", durationS * SECOND_NS)
+                .addField("rejects", rejectCount)
+                .addField("firm_0", firm)
+                .addField("firm_rejects_0", rejectCount);
+    }
+
     private static HistoryEvent createGatewayEvent(int timeS) {
         return HistoryEvent.ofEpochNanos(timeS * SECOND_NS).addField("silent_gateway", 0);
     }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.control.Polling;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -64,8 +66,21 @@ class BulkRequestTest {
     void answersTheStatusOfEveryFinishedOrder() {
         try (TestCluster cluster = TestCluster.startCluster(1, 1, "");
                 FixClient broker = cluster.logOnNewSession(0)) {
-            exchangeInBatches(broker, index -> formatBuy("A" + index, SYMBOL, 1, "1") + "|59=3", 2, "35=8");
-            exchangeInBatches(broker, index -> formatStatus("A" + index, SYMBOL), 1, "150=I|39=4");
+            placeExpiringOrders(broker);
+
+            BitSet answeredIndexes = new BitSet();
+            sendWhileReading(
+                    broker,
+                    REQUEST_COUNT,
+                    index -> formatStatus("A" + index, SYMBOL),
+                    () -> readStatusResponses(broker, answeredIndexes));
+            int[] refusedIndexes = IntStream.range(0, REQUEST_COUNT)
+                    .filter(index -> !answeredIndexes.get(index))
+                    .toArray();
+
+            assertThat(answeredIndexes.isEmpty()).isFalse();
+            broker.expectResponses(
+                    refusedIndexes.length, index -> formatStatus("A" + refusedIndexes[index], SYMBOL), "150=I|39=4");
             broker.expectNoOtherMessage();
         }
     }
@@ -83,13 +98,26 @@ class BulkRequestTest {
     }
 
     /** A sender that outran the matcher for a second would get 380=4. */
-    private static void exchangeInBatches(
-            FixClient broker, IntFunction<String> requests, int responsesPerRequest, String fields) {
+    private static void placeExpiringOrders(FixClient broker) {
         for (int firstIndex = 0; firstIndex < REQUEST_COUNT; firstIndex += BATCH_SIZE) {
             IntStream.range(firstIndex, firstIndex + BATCH_SIZE)
-                    .mapToObj(requests)
-                    .forEach(broker::sendMessage);
-            expectMessages(broker, responsesPerRequest * BATCH_SIZE, fields);
+                    .forEach(index -> broker.sendMessage(formatBuy("A" + index, SYMBOL, 1, "1") + "|59=3"));
+            expectMessages(broker, 2 * BATCH_SIZE, "35=8");
+        }
+    }
+
+    /** Reads until each status request has its answer or 380=4. */
+    private static void readStatusResponses(FixClient broker, BitSet answeredIndexes) {
+        BitSet respondedIndexes = new BitSet();
+        for (int pendingIndex = 0;
+                pendingIndex < REQUEST_COUNT;
+                pendingIndex = respondedIndexes.nextClearBit(pendingIndex)) {
+            ReceivedMessage response = broker.receiveMessage().orElseThrow();
+            boolean isAnswer = response.getValue(35).equals("8");
+            response.assertFields(isAnswer ? "150=I|39=4" : "35=j|380=4");
+            int index = Integer.parseInt(response.getValue(isAnswer ? 11 : 379).substring(1));
+            answeredIndexes.set(index, isAnswer);
+            respondedIndexes.set(index);
         }
     }
 
