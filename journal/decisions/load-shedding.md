@@ -10,14 +10,14 @@ reject or a pending notice, whose records went ahead of all orders and cost abou
 | part | class | does |
 | --- | --- | --- |
 | Admission window | `AdmissionWindow` | Keeps the leader's apply backlog at 25 to 50 ms, so that the queue forms in the gateways. |
-| Fair queue | `TransmitScheduler` | Start-time fair queueing by firm. Overdue cancels go first, in up to three of four slots. |
-| Spread | `OverloadMonitor` | Weights each firm by its requests at all gateways. |
-| Trigger | `OverloadDetector`, `InputBacklog` | A queue that has grown for 1 s, or a wait of 1 s (1.35 s in the socket). |
-| Rejects | `SheddingPolicy` | Empties the queues of the firms that are shed, in [runs](response-runs.md). |
+| Fair queue | `TransmitScheduler` | Start-time fair queueing by firm. Urgent requests go oldest first, in up to seven of eight slots. |
+| Heavy firms | `OverloadMonitor` | Names the firms above an equal share, and weights each by its requests at all gateways. |
+| Trigger | `OverloadDetector`, `InputBacklog` | A growing queue that has brought a second's work, or a wait of 1 s (1.35 s in the socket). |
+| Rejects | `SheddingPolicy` | Rejects the orders of the firms that are shed, in [runs](response-runs.md), and makes the rest of their queues urgent. |
 
-No part estimates the capacity. Each round trip, a gateway multiplies its window by `1 + (1/√v − e)/2`, where `v` is what one waiting
-firm got in that round, and `e` is the backlog beyond 25 ms over the round's length. `e` is the same at every gateway, so at the
-equilibrium `v` is too. That makes the rate fair across gateways without a message about demand.
+No part estimates the capacity to set a rate. Each round trip, a gateway multiplies its window by `1 + (g − e)/2`. `e` is the backlog beyond 25 ms over the round's
+length, and the same at every gateway. `g` is `0.6/√v`, where `v` is what one waiting firm got in that round, plus up to 0.3 for the wait of the urgent requests.
+At the equilibrium `g` is the same everywhere too, so the rate is fair across gateways without a message about demand.
 
 ## Options that were not built
 
@@ -26,10 +26,9 @@ equilibrium `v` is too. That makes the rate fair across gateways without a messa
 | The leader computes a rate for each firm from reported demand and measured capacity | A snapshot halves the capacity within milliseconds. A queue with a timeout needs no estimate, and also covers slow disks and links. |
 | A window from the round trip alone | A disk that turns slow looks like a queue, and the window would collapse. The apply backlog has no base delay. |
 | Shedding any queue that stands for a second | It rejects a broker who keeps 8,000 requests outstanding and waits for the answers. Growth tells the two apart. |
-| Shedding after 0.5 s if the arrivals already amount to a second's work | It would shorten the onset, but half a second of a slow leader would cause rejects. |
 | 380=4 for a cancel whose order was rejected | The gateway would have to prove that no earlier request had that ClOrdID, and brokers are told that a cancel is never given up on. |
 
-## What each change gained
+## The first version
 
 These are single runs of `OverloadScenarioTest` as it was being written: 60 sessions, and simulated engines that apply 10,000 requests/s.
 Its workload changed between rows, so only the two figures of one row compare.
@@ -68,13 +67,46 @@ a quarter of that load is 47,000 cancels a second.
 `holdfast bench collapse --fault-time 12 --warm-up 5` at the venue's size, once, with 1.3% of steal time: no violation and no logout. Eight of nine pauses
 were followed by a normal 2 s, and the worst p99 in those periods was 260 ms. The worst waits were 183 to 395 ms, and 1.8 s once. The run had 494,957 rejects.
 
+## Many slow sessions
+
+The scenario test had 60 sessions, so its runs were long, and it hid what the real run showed. A simulation with the real run's proportions reproduced it:
+600 sessions of 60 firms at 4 gateways, a capacity of 10,000 requests/s, two seconds' worth of resting orders, and 6 s at 1.5 times the capacity.
+A count of the leader's work gave the cause. Most sessions send under three orders between two cancels, so a run cost what it saved. A refused replace costs a whole
+request. With a quarter cancels and an eighth replaces, the rejects then took more than the accepted requests.
+
+Each row adds to those above it, and is one seed. The figures are of the last 3 s. The first three rows have 12% less capacity, because it included the watermarks.
+
+| change | accepted, % | cancel p99, ms | rejects of the three lightest firms | notices in 6 s |
+| --- | --- | --- | --- | --- |
+| None | 48 | 1,429 | 332 | 2,135 |
+| Replaces, and runs of under three, are transmitted; no notices | 66 | 2,746 | 257 | 0 |
+| A trigger after 0.64 s | 71 | 2,957 | 146 | 0 |
+| Urgent requests go oldest first; the leader names the heavy firms, and triggers | 86 | 736 | 0 | 0 |
+| The window grows with the urgent requests' wait | 89 | 183 | 0 | 0 |
+
+Round-robin among the urgent sessions had given the busiest one less than its cancels. And with thousands of sessions `v` is below 1 at every gateway, so the window had no signal.
+
+| option | result | kept |
+| --- | --- | --- |
+| A shortest run of 2, 3 or 4 | A cancel p99 of 174, 183 and 234 ms; 2 rejected a light firm | 3 |
+| 3, 7 or 15 urgent slots for each other one, with a light firm's weight of 4, 16 or 64 | At twice the capacity with one hot session: a cancel p99 of 877, 663 and 445 ms, and over the whole run a light firm's p99 of 199, 253 and 611 ms | 7 and 16 |
+| No notice at all while a leader commits | Cancels beyond the capacity had no response for up to 5 s, and 3 of 48 overload seeds failed. | No. The deadline is 1.4 s; 1.5 s broke the 2 s behind slow copies in seed 9100000094. |
+| Runs of at least 32 behind waiting urgent requests | At 3 times the longest wait fell from 2.6 to 2.3 s, but the hot session's p99 rose from 0.7 to 1.2 s. | No |
+| Records count against the admission window | It prevents the leadership transfers of a hopeless overload and of a recovery. Light firms got 26 rejects, and the recovery was slower. | No |
+
+The trigger moved to the leader, because only the sum of all gateways' queues tells a second's work from a burst at one busy gateway. It divides by the highest rate of the
+last second, so that a slow leader at ordinary load still gets a whole second.
+
+At 3 times the capacity with that mix, cancels and replaces alone are 112% of the capacity for as long as resting orders last. No policy can keep their waits short then.
+The lightest firms of that distribution send 1.15 equal shares at that load, so they are not light, and are shed.
+
 ## What failed
 
 | attempt | evidence | change |
 | --- | --- | --- |
-| Rejecting each shed session's queue every 40 ms | Most of 4,000 sessions are slow, so a run had a few rejects, and a record costs about an order. Orders fell to 0 to 4,000/s. | Short runs need a waiting cancel, and a credit of four transmitted requests. |
+| Rejecting each shed session's queue every 40 ms | Most of 4,000 sessions are slow, so a run had a few rejects, and a record costs about an order. Orders fell to 0 to 4,000/s. | A run needs a waiting cancel or 600 ms, and three requests. |
 | Ending load shedding after 0.5 s of wall time | After a stall it needed another second to start, while the late responses took over. Found by reading, after a run that collapsed. | Its clock stops while no leader commits. |
-| Shedding any firm that is overdue for 400 ms | Light firms are overdue too while the first second's cancels drain. | Their arrival rate is compared with the fair rate. Half of that rate still shed them. |
+| Shedding any firm that is overdue for 400 ms | Light firms are overdue too while the first second's cancels drain. | Their arrival rate was compared with the fair rate, which the urgent requests depress. The leader now compares it with an equal share. |
 | Not reading a session whose cancels have waited 250 ms | Its next requests got their notices after over 2 s. | That takes 1,024 cancels and 500 ms. |
 | Confining the JIT's threads with the matchers | The leader applied almost nothing for several seconds of its first overload. | The benchmark gives them other cores. A cold venue on few cores still behaves like that. |
 

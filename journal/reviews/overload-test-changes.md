@@ -12,4 +12,10 @@ A model made these changes, and another one reviewed them.
 | `BulkRequestTest.answersTheStatusOfEveryFinishedOrder` | 280,000 orders, then as many status requests, without waiting for responses. On a busy machine the orders got 380=4. | The same requests and assertions, in batches of 1,000 | "The excess of new orders, replaces and status requests gets 380=4" | Send the bulk status test's requests in batches |
 
 Another model found the last row allowed, but its coverage reduced: the original bug was a Logout after an unpaced burst, which batches may not trigger.
-It advises unpaced status requests that accept 150=I or 380=4, which is not done yet. It ran no test.
+
+| test | before | after | allowed by | commit subject |
+| --- | --- | --- | --- | --- |
+| `BulkRequestTest.answersTheStatusOfEveryFinishedOrder` | Status requests in batches | Unpaced again. Each gets 150=I or 380=4, and each refused one must get 150=I when it is repeated. | That review | Test what operators see of load shedding |
+| The overload seeds | No lagging followers | Every eighth has them | It is stricter. | The same |
+| `OverloadScenarioTest` | The onset's notices were an expected failure, or not counted | No notice in any run | It is stricter. | Reject only what saves the matchers work, and start sooner |
+| `DeadlinesTest` | A shed firm's deadline of 1.35 s plus a resend's 600 ms is below 2 s | The deadline of 1.4 s plus the copies' 300 ms is. A resend now delays no response beyond 1.7 s of its request's arrival, which seed 35000000003 needs. | The 2 s are unchanged, and the seeds check them. | The same |

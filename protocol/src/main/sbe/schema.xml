@@ -711,7 +711,8 @@
     <field name="intervalNs" id="22" type="int64" sinceVersion="3" description="The time until the next GatewayStatus. Over 150 ms: until the next RequestBatch of an outage's records"/>
     <field name="mayHaveCancels" id="25" type="Flag" sinceVersion="4"
            description="Its registration, a held request or the end of a connection is not committed yet"/>
-    <field name="isOverloaded" id="40" type="Flag" sinceVersion="5" description="Its queue of overdue requests keeps growing"/>
+    <field name="excessCount" id="40" type="int64" sinceVersion="5"
+           description="The requests that this process has queued under a committing leader, less those that it has transmitted"/>
   </sbe:message>
 
   <!-- A gateway repeats it to every matcher for as long as its link to another gateway stays closed. -->
@@ -783,7 +784,7 @@
     <field name="applyBacklogUs" id="40" type="int32" sinceVersion="5"
            description="From the leader: for how long its oldest committed entry has waited for the engine"/>
     <field name="isOverloaded" id="41" type="Flag" sinceVersion="5"
-           description="From the leader: some gateway is overloaded, and this engine is the limit"/>
+           description="From the leader: requests keep arriving faster than this engine applies them"/>
     <field name="closeExecId" id="50" type="int64" sinceVersion="5" description="The last ExecID before the last close, or 0"/>
   </sbe:message>
 
@@ -923,7 +924,7 @@
     <field name="spreadPercent" id="2" type="int32"
            description="The firm's requests at all gateways, in percent of those at its busiest gateway"/>
     <field name="isOverloaded" id="3" type="Flag" sinceVersion="5"
-           description="It covers 500 ms of an apply backlog, and is sent for every firm that uses several gateways"/>
+           description="It covers 500 ms of an apply backlog, and is sent for every firm that sends at least an equal share of the capacity"/>
   </sbe:message>
 
   <!-- ===== Operator links. OperatorCommand is also sent as it is, to the leader. ===== -->

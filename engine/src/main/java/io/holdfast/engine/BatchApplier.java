@@ -10,6 +10,7 @@ import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
+import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.CommitDelayDecoder;
 import io.holdfast.protocol.sbe.FailoverDelayDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -148,7 +149,11 @@ final class BatchApplier {
             case SequenceRecordDecoder.TEMPLATE_ID -> {
                 record.wrapAndApplyHeader(buffer, offset, header);
                 if (record.seqNum() != 0 && record.bodyLength() > 0 && isDefined(record.sessionId())) {
-                    listener.onGatewayResponse(record.sessionId(), record.bodyLength());
+                    int bodyOffset = record.limit() + SequenceRecordDecoder.bodyHeaderLength();
+                    listener.onGatewayResponse(
+                            record.sessionId(),
+                            ResponseBlocks.countMessages(buffer, bodyOffset, record.bodyLength()),
+                            record.bodyLength());
                 }
                 state.numbering.applyRecord(clientId, record);
             }

@@ -19,8 +19,8 @@ public interface EngineListener extends SessionListener {
     /** An answer that a gateway of release 0.3.0 has asked not to store, before cluster version 5. The bytes are valid during the call. */
     default void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {}
 
-    /** A gateway's record holds a BusinessReject or a PendingNotice of {@code length} bytes for the report store. */
-    default void onGatewayResponse(int sessionId, int length) {}
+    /** A gateway's record holds {@code responseCount} BusinessRejects or PendingNotices, in {@code length} bytes for the report store. */
+    default void onGatewayResponse(int sessionId, int responseCount, int length) {}
 
     default void onFirmSuspended(int firmId) {}
 

@@ -394,7 +394,8 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onGatewayResponse(int sessionId, int length) {
+        public void onGatewayResponse(int sessionId, int responseCount, int length) {
+            gatewayOutput.onGatewayResponses(sessionId, responseCount);
             budgetMonitor.onGatewayResponse(sessionId, length);
         }
 

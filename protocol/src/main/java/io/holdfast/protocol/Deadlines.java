@@ -49,8 +49,11 @@ public final class Deadlines {
     /** A connection that a Logon elsewhere waits for is closed if it still has unanswered input. */
     public static final long UNANSWERED_INPUT_TIMEOUT_NS = 1300 * MILLISECOND_NS;
 
-    /** It replaces {@link #RESPONSE_DEADLINE_NS} for a firm that is shed, while the leader commits promptly. */
-    public static final long SHEDDING_RESPONSE_DEADLINE_NS = 1350 * MILLISECOND_NS;
+    /** Load shedding then rejects a request even if that saves the matchers no work. */
+    public static final long MAX_SHED_WAIT_NS = 1200 * MILLISECOND_NS;
+
+    /** It replaces {@link #RESPONSE_DEADLINE_NS} while the leader commits promptly. */
+    public static final long BACKLOG_RESPONSE_DEADLINE_NS = 1400 * MILLISECOND_NS;
 
     /** The promise: every request has a response by then. */
     public static final long MAX_RESPONSE_TIME_NS = 2000 * MILLISECOND_NS;
@@ -60,7 +63,7 @@ public final class Deadlines {
     /** It stops waiting for other nodes to store the copy of its request. */
     public static final long COPY_STORE_TIMEOUT_NS = 300 * MILLISECOND_NS;
 
-    /** It stops waiting for the end of a resend, and passes between two of its batches. */
+    /** It stops waiting for the end of a resend, and passes between two of its batches. A request beyond {@link #RESPONSE_DEADLINE_NS} shortens it. */
     public static final long RESEND_BARRIER_TIMEOUT_NS = 600 * MILLISECOND_NS;
 
     private Deadlines() {}

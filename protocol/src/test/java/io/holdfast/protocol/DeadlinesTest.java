@@ -38,6 +38,7 @@ class DeadlinesTest {
     @Test
     void loadSheddingStartsBeforeALateResponse() {
         assertThat(Deadlines.MAX_QUEUE_WAIT_NS).isLessThan(Deadlines.RESPONSE_DEADLINE_NS);
+        assertThat(Deadlines.MAX_SHED_WAIT_NS).isLessThan(Deadlines.BACKLOG_RESPONSE_DEADLINE_NS);
         assertThat(Deadlines.MAX_INPUT_WAIT_NS + Deadlines.MIN_LEADER_WAIT_NS)
                 .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
     }
@@ -54,6 +55,12 @@ class DeadlinesTest {
         long delayNs = Math.max(Deadlines.COPY_STORE_TIMEOUT_NS, Deadlines.RESEND_BARRIER_TIMEOUT_NS);
 
         assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
-        assertThat(Deadlines.SHEDDING_RESPONSE_DEADLINE_NS + delayNs).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+    }
+
+    /** The wait for a resend is then shorter by as much as the deadline is later. */
+    @Test
+    void lateResponseUnderACommittingLeaderLeavesWithinThePromisedTime() {
+        assertThat(Deadlines.BACKLOG_RESPONSE_DEADLINE_NS + Deadlines.COPY_STORE_TIMEOUT_NS)
+                .isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
     }
 }

@@ -15,9 +15,10 @@ import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** Thirty firms at three gateways, whose engines apply about {@link #CAPACITY} requests per second. */
+/** By default thirty firms at three gateways, whose engines apply about {@link #CAPACITY} requests per second. */
 final class OverloadRun {
     static final int CAPACITY = 10_000;
 
@@ -37,11 +38,20 @@ final class OverloadRun {
     final Simulation simulation;
 
     OverloadRun(Duration duration) {
+        this(duration, SESSION_COUNT, OverloadRun::getFirmIndex, HOT_SESSION_SHARE, /* restingOrderCount= */ 2000);
+    }
+
+    OverloadRun(
+            Duration duration,
+            int sessionCount,
+            IntUnaryOperator firmIndexes,
+            double hotSessionShare,
+            int restingOrderCount) {
         ClusterConfig config = ClusterPlan.createConfig(
                         3, GATEWAY_COUNT, MatcherSettings.DEFAULT, GatewaySettings.DEFAULT)
                 .withDefinitions(
-                        IntStream.range(0, SESSION_COUNT)
-                                .mapToObj(OverloadRun::createSession)
+                        IntStream.range(0, sessionCount)
+                                .mapToObj(index -> createSession(index, firmIndexes.applyAsInt(index)))
                                 .toList(),
                         ClusterPlan.createInstruments(20));
         ClusterPlan plan = Scenarios.createPlan(config);
@@ -51,8 +61,8 @@ final class OverloadRun {
                 .setWarmUp(Duration.ZERO)
                 .setDuration(duration)
                 .setTraffic(new TrafficShape(
-                        2, HOT_SESSION_SHARE, 0, new RequestMix(0.25, 0.125, /* hasAcceptedTargets= */ true)))
-                .setRestingOrderCount(2000)
+                        2, hotSessionShare, 0, new RequestMix(0.25, 0.125, /* hasAcceptedTargets= */ true)))
+                .setRestingOrderCount(restingOrderCount)
                 .build();
         simulation = new Simulation(SEED, plan, load, false);
     }
@@ -76,8 +86,12 @@ final class OverloadRun {
         return new LatencyWindow(startNs, simulation.getBrokerTimeNs());
     }
 
+    /** Returns the highest term of any matcher. */
     long getTerm() {
-        return simulation.cluster.findLeader().orElseThrow().getLog().getTerm();
+        return simulation.cluster.matchers.stream()
+                .mapToLong(matcher -> matcher.getLog().getTerm())
+                .max()
+                .orElseThrow();
     }
 
     long countNotices() {
@@ -98,12 +112,13 @@ final class OverloadRun {
         return OverloadSummary.of(window, OverloadSummary.selectLightFirms(listSessions(), /* firmCount= */ 3));
     }
 
-    private static SessionDefinition createSession(int index) {
+    private static int getFirmIndex(int sessionIndex) {
+        return sessionIndex < SPREAD_SESSION_COUNT ? sessionIndex / GATEWAY_COUNT : sessionIndex;
+    }
+
+    private static SessionDefinition createSession(int index, int firmIndex) {
         SessionDefinition session = ClusterPlan.createSession(index);
         return new SessionDefinition(
-                session.senderCompId(),
-                session.targetCompId(),
-                "F" + (index < SPREAD_SESSION_COUNT ? index / GATEWAY_COUNT : index),
-                session.passwordHash());
+                session.senderCompId(), session.targetCompId(), "F" + firmIndex, session.passwordHash());
     }
 }

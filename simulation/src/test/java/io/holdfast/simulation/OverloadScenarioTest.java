@@ -31,9 +31,8 @@ class OverloadScenarioTest {
         run.runSteps(() -> {
             long term = run.getTerm();
             windows.add(run.offerLoad(capacityShare, ONSET_NS));
-            long noticeCount = run.countNotices();
             windows.add(run.offerLoad(capacityShare, STEADY_SECONDS * SECOND_NS));
-            assertThat(run.countNotices()).as("pending notices").isEqualTo(noticeCount);
+            assertThat(run.countNotices()).as("pending notices").isZero();
             assertThat(run.simulation.cluster.gateways).anyMatch(gateway -> gateway.getGauge("gateway_shedding") == 1);
             assertThat(run.simulation.cluster.findLeader().orElseThrow().getGauge("headroom_percent"))
                     .isLessThan(15);
@@ -52,6 +51,28 @@ class OverloadScenarioTest {
         assertThat(run.summarizeAll(whole).getLastRefusalNs()).isLessThan(steady.endNs() + 500 * MILLISECOND_NS);
         assertThat(run.summarizeLightFirms(whole).getRefusedCount()).isZero();
         assertThat(run.summarizeLightFirms(steady).getLatency().p99Us()).isBetween(1L, MAX_P99_US);
+    }
+
+    /** Most of these sessions send fewer than three orders between two cancels, so their rejects would save no work. */
+    @Test
+    void acceptsMostOfTheCapacityFromManySlowSessions() {
+        OverloadRun slowRun = new OverloadRun(
+                Duration.ofSeconds(20),
+                /* sessionCount= */ 400,
+                index -> index / 10,
+                /* hotSessionShare= */ 0,
+                /* restingOrderCount= */ 2 * CAPACITY);
+        slowRun.runSteps(() -> {
+            slowRun.offerLoad(1.4, ONSET_NS);
+            windows.add(slowRun.offerLoad(1.4, STEADY_SECONDS * SECOND_NS));
+            assertThat(slowRun.countNotices()).as("pending notices").isZero();
+        });
+
+        OverloadSummary all = slowRun.summarizeAll(windows.getFirst());
+        assertThat(all.getAcceptedCount()).isGreaterThan((long) STEADY_SECONDS * CAPACITY * 3 / 4);
+        assertThat(all.getCancelLatency().p99Us()).isBetween(1L, MAX_P99_US);
+        assertThat(slowRun.summarizeLightFirms(windows.getFirst()).getRefusedCount())
+                .isZero();
     }
 
     @Test
@@ -77,11 +98,7 @@ class OverloadScenarioTest {
                 windows.getFirst().startNs(), windows.getLast().endNs());
         assertThat(run.summarizeAll(windows.getLast()).getRefusedCount()).isPositive();
         assertThat(run.summarizeLightFirms(whole).getRefusedCount()).isZero();
-        KnownIssue.expectFailure(
-                "pending notices",
-                () -> assertThat(run.simulation.report.getCount("brokers PENDING_NOTICES"))
-                        .as("pending notices")
-                        .isZero());
+        assertThat(run.simulation.report.getCount("brokers PENDING_NOTICES")).isZero();
     }
 
     @Test
@@ -124,13 +141,12 @@ class OverloadScenarioTest {
         run.runSteps(() -> {
             run.offerLoad(2, ONSET_NS);
             MatcherMember leader = run.simulation.cluster.findLeader().orElseThrow();
-            long noticeCount = run.countNotices();
             leader.getStateMachine().setStalled(true);
             run.offerLoad(2, 500 * MILLISECOND_NS);
             assertThat(run.simulation.cluster.findLeader().orElseThrow()).isNotSameAs(leader);
             leader.getStateMachine().setStalled(false);
             run.offerLoad(2, SECOND_NS);
-            assertThat(run.countNotices()).as("pending notices").isEqualTo(noticeCount);
+            assertThat(run.countNotices()).as("pending notices").isZero();
         });
     }
 }

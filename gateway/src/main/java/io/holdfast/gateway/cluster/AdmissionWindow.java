@@ -3,7 +3,7 @@ package io.holdfast.gateway.cluster;
 /**
  * Limits the gateway's uncommitted requests, so that an overload queues here, where it is ordered by firm and can be rejected, and
  * not in the leader. It shrinks with the leader's apply backlog, which all gateways see alike, and grows faster the less each waiting
- * firm gets. So those firms get the same rate at every gateway. See journal/decisions/load-shedding.md.
+ * firm gets. So those firms get the same rate at every gateway, unless its urgent requests wait longer. See journal/decisions/load-shedding.md.
  */
 final class AdmissionWindow {
     /** This much work keeps a leader's engine busy between two commits. */
@@ -17,8 +17,11 @@ final class AdmissionWindow {
     /** A change shows in the backlog only a round later, so a higher gain would oscillate. */
     private static final double GAIN = 0.5;
 
-    /** Limits the growth, and so the backlog to twice its target. */
+    // These limit the growth in a round to 0.6, and so the backlog to about twice its target.
     private static final double MIN_FIRM_REQUEST_COUNT = 4;
+    private static final double MAX_FAIRNESS_GROWTH = 0.3;
+    private static final double MAX_URGENCY_GROWTH = 0.3;
+    private static final double MAX_URGENT_WAIT_NS = 300e6;
 
     private double limit = MAX_REQUEST_COUNT;
     private long baseRoundNs;
@@ -29,6 +32,7 @@ final class AdmissionWindow {
     private long maxBacklogNs;
     private int maxInFlightCount;
     private double firmRequestCount;
+    private long urgentWaitNs;
 
     boolean hasCapacity(int inFlightCount) {
         return inFlightCount < limit;
@@ -44,6 +48,11 @@ final class AdmissionWindow {
         firmRequestCount += requestCount;
     }
 
+    /** {@code waitNs} is the age of the oldest request that is urgent, or of a light firm. */
+    void setUrgentWaitNs(long waitNs) {
+        urgentWaitNs = waitNs;
+    }
+
     /** {@code backlogNs} is the leader's last apply backlog. The numbers are the gateway's request numbers. */
     void updateLimit(long backlogNs, int inFlightCount, long committedNumber, long lastNumber, long nowNs) {
         maxInFlightCount = Math.max(maxInFlightCount, inFlightCount);
@@ -57,7 +66,9 @@ final class AdmissionWindow {
         if (committedNumber < roundEndNumber || roundNs < MIN_ROUND_NS) {
             return;
         }
-        double growth = 1 / Math.sqrt(Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount));
+        double growth = MAX_FAIRNESS_GROWTH
+                        * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
+                + MAX_URGENCY_GROWTH * Math.min(1, urgentWaitNs / MAX_URGENT_WAIT_NS);
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
         limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;

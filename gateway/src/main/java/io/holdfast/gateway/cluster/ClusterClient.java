@@ -222,15 +222,17 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** Tells whether a leader commits, with a majority and disks so fast that an outcome would overtake a late response. */
     public boolean isCommittingPromptly() {
-        return getCommittingNs() > 0 && admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
+        return leader != null
+                && getStallNs() < Deadlines.MIN_LEADER_WAIT_NS
+                && admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
     }
 
-    /** Tells the leader whether this gateway's queue keeps growing. */
-    public void setOverloaded(boolean isOverloaded) {
-        matchers.setOverloaded(isOverloaded);
+    /** Tells the leader of requests that were queued, or with a negative count, transmitted. */
+    public void addExcessRequests(int requestCount) {
+        matchers.addExcessRequests(requestCount);
     }
 
-    /** Tells whether the leader's engine is the cause of some gateway's growing queue. */
+    /** Tells whether requests keep arriving faster than the leader's engine applies them. */
     public boolean isLeaderOverloaded() {
         return leader != null && leader.isOverloaded;
     }
@@ -238,6 +240,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** See {@link AdmissionWindow#addFirmRequests}. */
     public void addFirmRequests(double requestCount) {
         admissionWindow.addFirmRequests(requestCount);
+    }
+
+    /** See {@link AdmissionWindow#setUrgentWaitNs}. */
+    public void setUrgentWaitNs(long waitNs) {
+        admissionWindow.setUrgentWaitNs(waitNs);
     }
 
     /** {@code failoverListener} gets the new term and the duration of each failover that has settled. */

@@ -32,7 +32,7 @@ final class MatcherLinks {
     private long highestLeaderTerm;
     private boolean isStatusDue;
     private boolean mayHaveCancels = true;
-    private boolean isOverloaded;
+    private long excessCount;
     private boolean isTransmissionStalled;
     private boolean hasOutageBacklog;
     private long statusSentNs;
@@ -51,8 +51,8 @@ final class MatcherLinks {
         return matchers[link.getPeer().index()];
     }
 
-    void setOverloaded(boolean isOverloaded) {
-        this.isOverloaded = isOverloaded;
+    void addExcessRequests(int requestCount) {
+        excessCount += requestCount;
     }
 
     void setMayHaveCancels(boolean mayHaveCancels) {
@@ -186,7 +186,7 @@ final class MatcherLinks {
                     .sentTimeNs(nowNs)
                     .roundTripNs(hasOutageBacklog ? 0 : matcher.roundTrip.getDelayNs(nowNs))
                     .intervalNs(hasOutageBacklog ? BACKLOG_STATUS_INTERVAL_NS : statusIntervalNs)
-                    .isOverloaded(Messages.toFlag(isOverloaded))
+                    .excessCount(excessCount)
                     .mayHaveCancels(Messages.toFlag(mayHaveCancels))
                     .directoryVersion(directoryVersion);
             link.offer(statusBuffer, 0, statusBuffer.capacity());

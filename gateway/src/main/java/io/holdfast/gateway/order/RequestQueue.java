@@ -77,6 +77,12 @@ public final class RequestQueue {
         return getBuffer().getLong(entries.getOffset(transmitPosition) + WAIT_CLOCK_OFFSET);
     }
 
+    /** Tells whether the request at {@code offset} is a new order or a query. */
+    public boolean isOrderOrQuery(int offset) {
+        return !isCancel(offset - ENTRY_HEADER_LENGTH)
+                && getBuffer().getByte(offset + REQUEST_TYPE_OFFSET) != RequestType.REPLACE.value();
+    }
+
     /** Tells whether the request at {@code offset} has arrived beyond the share of a firm that is shed. */
     public boolean isExcess(int offset) {
         return getBuffer().getByte(offset - ENTRY_HEADER_LENGTH + IS_EXCESS_OFFSET) != 0;

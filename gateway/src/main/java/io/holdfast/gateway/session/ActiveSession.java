@@ -52,7 +52,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     boolean queuedAsOverdue;
     boolean hasExcess;
 
-    /** When load shedding last rejected all untransmitted requests. */
+    /** Its rank among the overdue sessions. */
+    long overdueSinceNs;
+
+    /** When load shedding last examined the untransmitted requests. */
     long shedNs = Long.MIN_VALUE;
 
     long awaitedPosition = OutputQueue.NO_HOLD;
@@ -516,6 +519,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                     /* isOpenEnded= */ false,
                     outbound.getNextSeqNum(),
                     /* watermarkPosition= */ 0,
+                    flow.computeResendBarrierEndNs(),
                     clock.getNowNs());
         }
         onOutputQueued();
@@ -569,6 +573,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                 isOpenEnded,
                 outbound.getNextSeqNum(),
                 outbound.appendWatermark(),
+                flow.computeResendBarrierEndNs(),
                 clock.getNowNs());
         scheduler.scheduleWork(this);
     }

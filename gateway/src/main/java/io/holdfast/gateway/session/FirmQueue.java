@@ -5,15 +5,16 @@ import java.util.ArrayDeque;
 
 /** One firm's sessions that have untransmitted requests, in round-robin order, and its position in the {@link TransmitScheduler}. */
 final class FirmQueue implements Comparable<FirmQueue> {
-    /** The leader repeats a spread every 500 ms for as long as it is overloaded. */
-    private static final long SPREAD_VALIDITY_NS = 1_200_000_000L;
+    /** The leader names the heavy firms every 500 ms for as long as it has an apply backlog. */
+    private static final long HEAVY_VALIDITY_NS = 1_200_000_000L;
 
-    private static final long ARRIVAL_INTERVAL_NS = 500_000_000L;
+    /** A light firm may go this many times faster, so that the heavy firms' cancels do not reduce its share. */
+    static final double LIGHT_FIRM_WEIGHT = 16;
 
     final FirmAccount account;
     final ArrayDeque<ActiveSession> sessions = new ArrayDeque<>();
 
-    /** The virtual time of its next turn, in requests of a firm that uses one gateway. */
+    /** The virtual time of its next turn, in requests of a light firm. */
     double turnTime;
 
     /** Orders the firms that have the same {@link #turnTime}. */
@@ -25,51 +26,31 @@ final class FirmQueue implements Comparable<FirmQueue> {
     /** The last scan that found none of its requests overdue. */
     long promptNs;
 
-    private long arrivalIntervalIndex;
-    private int arrivalCount;
-    private int previousArrivalCount;
     private double spread;
-    private long spreadExpiryNs = Long.MIN_VALUE;
+    private long heavyEndNs = Long.MIN_VALUE;
 
     FirmQueue(FirmAccount account) {
         this.account = account;
     }
 
-    void countArrival(long nowNs) {
-        advanceInterval(nowNs);
-        arrivalCount++;
+    /** {@code spreadPercent} is the firm's requests at all gateways, in percent of those at its busiest one. */
+    void markHeavy(int spreadPercent, long nowNs) {
+        spread = spreadPercent / 100.0;
+        heavyEndNs = nowNs + HEAVY_VALIDITY_NS;
     }
 
-    /** Returns the firm's requests per second at this gateway, over the last half to whole second. */
-    double getArrivalRate(long nowNs) {
-        advanceInterval(nowNs);
-        return (previousArrivalCount + arrivalCount)
-                * 1e9
-                / (ARRIVAL_INTERVAL_NS + Math.floorMod(nowNs, ARRIVAL_INTERVAL_NS));
+    boolean isHeavy(long nowNs) {
+        return nowNs < heavyEndNs;
     }
 
-    void setSpread(int percent, long nowNs) {
-        spread = percent / 100.0;
-        spreadExpiryNs = nowNs + SPREAD_VALIDITY_NS;
-    }
-
-    /** Returns the firm's requests at all gateways, divided by those at its busiest one. One request here counts for that many. */
-    double getSpread(long nowNs) {
-        return nowNs < spreadExpiryNs ? spread : 1;
+    /** Returns the virtual time that one of its requests takes. */
+    double getRequestCost(long nowNs) {
+        return isHeavy(nowNs) ? LIGHT_FIRM_WEIGHT * spread : 1;
     }
 
     @Override
     public int compareTo(FirmQueue other) {
         int order = Double.compare(turnTime, other.turnTime);
         return order != 0 ? order : Long.compare(arrivalNumber, other.arrivalNumber);
-    }
-
-    private void advanceInterval(long nowNs) {
-        long intervalIndex = Math.floorDiv(nowNs, ARRIVAL_INTERVAL_NS);
-        if (intervalIndex != arrivalIntervalIndex) {
-            previousArrivalCount = intervalIndex == arrivalIntervalIndex + 1 ? arrivalCount : 0;
-            arrivalCount = 0;
-            arrivalIntervalIndex = intervalIndex;
-        }
     }
 }

@@ -9,6 +9,7 @@ import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
@@ -149,10 +150,11 @@ final class LateResponder {
         }
     }
 
-    /** With a leader, the commit of earlier responses frees the lease, so a burst must not exhaust it. */
+    /** Outside an outage, the commit of earlier responses frees the lease, so a burst must not exhaust it. */
     private boolean canRespond(SessionOutput output) {
         return !records.isFull()
-                && (client.getLeaderLink() == null || output.hasLeaseCapacity(client.getSequenceLease()));
+                && (client.getLeaderlessNs() >= Deadlines.MIN_ELECTION_WAIT_NS
+                        || output.hasLeaseCapacity(client.getSequenceLease()));
     }
 
     private void refuseLateMassQueries(OrderFlow flow, OutboundSequence outbound, SessionOutput output) {

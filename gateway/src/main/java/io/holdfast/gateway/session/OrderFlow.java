@@ -215,6 +215,13 @@ final class OrderFlow {
         return hasUntransmitted() ? clock.getNowNs() - queue.getNextArrivalNs() : 0;
     }
 
+    /** Returns until when a resend that starts now may delay new messages, so that the oldest request still gets its response in time. */
+    long computeResendBarrierEndNs() {
+        long nowNs = clock.getNowNs();
+        long waitNs = queue.isEmpty() ? 0 : nowNs - queue.getHeadArrivalNs();
+        return nowNs + Deadlines.RESEND_BARRIER_TIMEOUT_NS - Math.max(0, waitNs - Deadlines.RESPONSE_DEADLINE_NS);
+    }
+
     /** False if the gateway itself is slow. */
     boolean hasNextWaitedForLeader() {
         return hasWaitedForLeader(queue.getNextWaitClockNs());
@@ -321,15 +328,18 @@ final class OrderFlow {
         return !queue.isEmpty() && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs() >= getMaxWaitNs();
     }
 
-    /** When load shedding starts, a second's cancels are waiting. To hold them would only delay their outcomes. */
+    /** When load shedding starts or an outage has ended, a second's requests are waiting. Late responses would only add to that work. */
     private long getMaxWaitNs() {
-        return admission.isShedding() && client.isCommittingPromptly()
-                ? Deadlines.SHEDDING_RESPONSE_DEADLINE_NS
+        return client.isCommittingPromptly()
+                ? Deadlines.BACKLOG_RESPONSE_DEADLINE_NS
                 : computeMaxWaitNs(client.getLeaderlessNs(), runIntervalNs.getAsLong());
     }
 
+    /** An election gets no further time from an uncommitted request that has used up the later deadline. */
     private boolean hasHeadWaitedForLeader() {
-        return hasWaitedForLeader(queue.getHeadWaitClockNs());
+        return hasWaitedForLeader(queue.getHeadWaitClockNs())
+                || (client.getWaitClockNs() - queue.getHeadWaitClockNs() >= Deadlines.BACKLOG_RESPONSE_DEADLINE_NS
+                        && !isHeadCommitted());
     }
 
     private boolean hasWaitedForLeader(long startWaitClockNs) {

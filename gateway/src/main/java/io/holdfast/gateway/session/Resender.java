@@ -8,7 +8,6 @@ import io.holdfast.gateway.broker.OutputQueue;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.cluster.Fetch;
 import io.holdfast.gateway.cluster.FetchScheduler;
-import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.sbe.FetchResendEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
@@ -151,14 +150,14 @@ final class Resender implements Fetch {
             boolean isOpenEnded,
             long nextSeqNum,
             long watermarkPosition,
+            long barrierEndNs,
             long nowNs) {
         if (isCancelled) {
             return;
         }
-        Barrier barrier = findActiveBarrier(nowNs);
+        Barrier barrier = findActiveBarrier(barrierEndNs, nowNs);
         if (barrier == null || beginSeqNum >= barrier.seqNum()) {
-            barrier = new Barrier(
-                    output.getMessages().getTail(), nextSeqNum, nowNs + Deadlines.RESEND_BARRIER_TIMEOUT_NS);
+            barrier = new Barrier(output.getMessages().getTail(), nextSeqNum, barrierEndNs);
         }
         Range range = new Range(beginSeqNum, Math.min(endSeqNum, barrier.seqNum() - 1), barrier, watermarkPosition);
         range.isOpenEnded = isOpenEnded;
@@ -167,9 +166,9 @@ final class Resender implements Fetch {
         }
     }
 
-    private @Nullable Barrier findActiveBarrier(long nowNs) {
+    private @Nullable Barrier findActiveBarrier(long barrierEndNs, long nowNs) {
         if (hold.isActive()) {
-            return new Barrier(hold.getPosition(), hold.getSeqNum(), nowNs + Deadlines.RESEND_BARRIER_TIMEOUT_NS);
+            return new Barrier(hold.getPosition(), hold.getSeqNum(), barrierEndNs);
         }
         Range last = ranges.peekLast();
         return last != null

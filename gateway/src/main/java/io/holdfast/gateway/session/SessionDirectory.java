@@ -34,7 +34,7 @@ public final class SessionDirectory {
     public void onFirmSpread(FirmSpreadDecoder spread, long nowNs) {
         SessionEntry entry = entriesById.get(spread.sessionId());
         if (entry != null && spread.isOverloaded() == Flag.TRUE) {
-            entry.getFirm().queue().setSpread(spread.spreadPercent(), nowNs);
+            entry.getFirm().queue().markHeavy(spread.spreadPercent(), nowNs);
         } else if (entry != null) {
             entry.getFirm().account().onSpread(spread.spreadPercent(), nowNs);
         }

@@ -1,14 +1,14 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.PriorityQueue;
 
 /**
  * Shares the cluster client's window among the firms by start-time fair queueing, so that only the heaviest ones wait. Overdue
- * cancels go ahead of the other firms' turns. See journal/decisions/load-shedding.md.
+ * cancels, and the requests that load shedding has kept or an outage has delayed, are <em>urgent</em>, and go ahead of the heavy firms' turns. See journal/decisions/load-shedding.md.
  */
 final class TransmitScheduler {
     /** A request that has waited this long for the window is overdue. */
@@ -17,23 +17,27 @@ final class TransmitScheduler {
     /** Requests that one session may transmit before the next one's turn. */
     private static final int TURN_REQUEST_COUNT = 16;
 
-    /** Overdue cancels take at most this many slots of the window for each that the turns get. */
-    private static final int CANCELS_PER_REQUEST = 3;
+    /** Urgent requests take at most this many slots of the window for each that the turns get. */
+    private static final int URGENT_SLOTS_PER_REQUEST = 7;
 
-    private static final int MAX_CANCEL_BALANCE = CANCELS_PER_REQUEST * TURN_REQUEST_COUNT;
+    private static final int MAX_URGENT_BALANCE = URGENT_SLOTS_PER_REQUEST * TURN_REQUEST_COUNT;
 
-    /** A firm's overdue cancels delay its next turn by at most this many requests of each other firm. */
-    private static final double MAX_DEBT = 256;
+    /** A firm's urgent requests delay its next turn by at most this many requests of each other firm. */
+    private static final double MAX_DEBT = 256 * FirmQueue.LIGHT_FIRM_WEIGHT;
+
+    /** Urgent requests go oldest first. Beyond this wait their sessions take turns, so that one firm's cancels delay no other's for long. */
+    private static final long MAX_RANKED_WAIT_NS = 300_000_000L;
 
     private final ClusterClient client;
     private final LoopClock clock;
     private final RequestSubmitter submitter;
     private final PriorityQueue<FirmQueue> firms = new PriorityQueue<>();
-    private final ArrayDeque<ActiveSession> overdueSessions = new ArrayDeque<>();
+    private final PriorityQueue<ActiveSession> overdueSessions =
+            new PriorityQueue<>((first, second) -> Long.compare(first.overdueSinceNs, second.overdueSinceNs));
     private double virtualTime;
     private double maxTurnTime;
     private long arrivalCount;
-    private int cancelBalance;
+    private int urgentBalance;
 
     TransmitScheduler(ClusterClient client, LoopClock clock) {
         this.client = client;
@@ -71,6 +75,9 @@ final class TransmitScheduler {
     void scheduleOverdueSession(ActiveSession session) {
         if (!session.queuedAsOverdue && isNextUrgent(session)) {
             session.queuedAsOverdue = true;
+            long waitNs = session.getFlow().getTransmitWaitNs();
+            session.overdueSinceNs =
+                    clock.getNowNs() - (isFromOutage(waitNs) ? waitNs : Math.min(waitNs, MAX_RANKED_WAIT_NS));
             overdueSessions.add(session);
         }
     }
@@ -79,7 +86,8 @@ final class TransmitScheduler {
     int transmitRequests() {
         int requestCount = 0;
         while ((!firms.isEmpty() || !overdueSessions.isEmpty()) && client.hasWindow()) {
-            if (!overdueSessions.isEmpty() && (cancelBalance < MAX_CANCEL_BALANCE || firms.isEmpty())) {
+            if (!overdueSessions.isEmpty()
+                    && (firms.isEmpty() || (urgentBalance < MAX_URGENT_BALANCE && !isLight(firms.element())))) {
                 requestCount += serveOverdueSession(overdueSessions.remove());
             } else {
                 requestCount += serveFirm(firms.remove());
@@ -87,9 +95,14 @@ final class TransmitScheduler {
         }
         if (firms.isEmpty()) {
             virtualTime = maxTurnTime;
-            cancelBalance = 0;
+            urgentBalance = 0;
         }
         return requestCount;
+    }
+
+    /** Only an overloaded leader is certain to have named the heavy firms. */
+    boolean isLight(FirmQueue firm) {
+        return client.isLeaderOverloaded() && !firm.isHeavy(clock.getNowNs());
     }
 
     private void addFirm(FirmQueue firm) {
@@ -108,8 +121,8 @@ final class TransmitScheduler {
             for (; requestCount < TURN_REQUEST_COUNT && canTransmit(session); requestCount++) {
                 session.getFlow().transmitNext(submitter);
             }
-            firm.turnTime += requestCount * firm.getSpread(clock.getNowNs());
-            cancelBalance = Math.max(0, cancelBalance - CANCELS_PER_REQUEST * requestCount);
+            firm.turnTime += requestCount * firm.getRequestCost(clock.getNowNs());
+            urgentBalance = Math.max(0, urgentBalance - URGENT_SLOTS_PER_REQUEST * requestCount);
             session.queuedForTransmit = canTransmit(session);
             if (session.queuedForTransmit) {
                 firm.sessions.add(session);
@@ -127,9 +140,9 @@ final class TransmitScheduler {
         for (; requestCount < TURN_REQUEST_COUNT && isNextUrgent(session); requestCount++) {
             session.getFlow().transmitNext(submitter);
         }
-        cancelBalance += requestCount;
+        urgentBalance += requestCount;
         FirmQueue firm = session.getFirmQueue();
-        firm.debt = Math.min(firm.debt + requestCount * firm.getSpread(clock.getNowNs()), MAX_DEBT);
+        firm.debt = Math.min(firm.debt + requestCount * firm.getRequestCost(clock.getNowNs()), MAX_DEBT);
         session.queuedAsOverdue = false;
         scheduleOverdueSession(session);
         return requestCount;
@@ -139,11 +152,15 @@ final class TransmitScheduler {
         return !session.hasExcess && session.getFlow().hasUntransmitted();
     }
 
-    private static boolean isNextUrgent(ActiveSession session) {
-        OrderFlow flow = session.getFlow();
+    private boolean isNextUrgent(ActiveSession session) {
+        RequestQueue queue = session.getFlow().getQueue();
+        long waitNs = session.getFlow().getTransmitWaitNs();
         return canTransmit(session)
-                && (flow.getQueue().isNextUrgent()
-                        || (flow.getTransmitWaitNs() >= OVERDUE_NS
-                                && flow.getQueue().isNextCancel()));
+                && (queue.isNextUrgent() || (waitNs >= OVERDUE_NS && (queue.isNextCancel() || isFromOutage(waitNs))));
+    }
+
+    /** Such a request is near its deadline, which a heavy firm's would pass while the other firms take their turns. */
+    private boolean isFromOutage(long waitNs) {
+        return waitNs > client.getCommittingNs();
     }
 }

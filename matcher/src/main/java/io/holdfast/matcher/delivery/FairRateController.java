@@ -73,7 +73,7 @@ final class FairRateController {
 
     void countRequest(int sessionId) {
         totalCount++;
-        loads.countRequest(sessionId);
+        loads.countRequests(sessionId, 1);
     }
 
     /** Ends the iteration that began at {@code nowNs}. An unfinished entry may wait for the disk without a report. */

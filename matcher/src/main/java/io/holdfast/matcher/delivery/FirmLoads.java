@@ -33,11 +33,11 @@ final class FirmLoads {
         this.spreadListener = spreadListener;
     }
 
-    void countRequest(int sessionId) {
+    void countRequests(int sessionId, int requestCount) {
         if (sessionId >= countsBySession.length) {
             countsBySession = Arrays.copyOf(countsBySession, sessionId + sessionId / 8 + 1);
         }
-        countsBySession[sessionId]++;
+        countsBySession[sessionId] += requestCount;
     }
 
     void clearCounts() {
@@ -49,6 +49,18 @@ final class FirmLoads {
 
     /** Publishes the spreads, and returns the request count of the heaviest firm. */
     int finishInterval() {
+        int heaviestCount = sumFirmCounts();
+        publishSpreads(/* minCount= */ 0, MIN_SPREAD_PERCENT);
+        return heaviestCount;
+    }
+
+    /** Passes on each firm that has at least an equal share of {@code totalCount}, among the firms with requests. */
+    void publishHeavyFirms(int totalCount) {
+        sumFirmCounts();
+        publishSpreads((double) totalCount / countsByFirm.size(), /* minSpreadPercent= */ 100);
+    }
+
+    private int sumFirmCounts() {
         int heaviestCount = 0;
         for (int sessionId = 0; sessionId < countsBySession.length; sessionId++) {
             int count = countsBySession[sessionId];
@@ -61,14 +73,17 @@ final class FirmLoads {
                 busySessionIds.addInt(sessionId);
             }
         }
+        return heaviestCount;
+    }
+
+    private void publishSpreads(double minCount, int minSpreadPercent) {
         for (int index = 0; index < busySessionIds.size(); index++) {
             int firmId = firmIds.applyAsInt(busySessionIds.getInt(index));
             int maxGatewayCount = maxGatewayCountsByFirm.remove(firmId);
             int spreadPercent = maxGatewayCount == 0 ? 0 : 100 * countsByFirm.get(firmId) / maxGatewayCount;
-            if (spreadPercent >= MIN_SPREAD_PERCENT) {
+            if (spreadPercent >= minSpreadPercent && countsByFirm.get(firmId) >= minCount) {
                 spreadListener.accept(busySessionIds.getInt(index), spreadPercent);
             }
         }
-        return heaviestCount;
     }
 }

@@ -8,7 +8,6 @@ import io.holdfast.platform.link.LinkHandler;
 import io.holdfast.protocol.sbe.CommitHeldCopiesDecoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchResendDecoder;
-import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.HeldCopiesDecoder;
 import io.holdfast.protocol.sbe.LostGatewayDecoder;
@@ -110,9 +109,7 @@ public final class GatewayInput implements LinkHandler {
         gatewayStatus.wrapAndApplyHeader(buffer, offset, header);
         gateway.raiseDirectoryVersion(gatewayStatus.directoryVersion());
         liveness.recordStatus(gateway.clientId, gatewayStatus);
-        if (gatewayStatus.isOverloaded() == Flag.TRUE) {
-            output.onGatewayOverloaded();
-        }
+        output.onExcessCount(gateway, gatewayStatus.excessCount());
         gateway.requestEcho(gatewayStatus.sentTimeNs());
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.matcher.delivery;
 
 import io.holdfast.platform.TokenBucket;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.sbe.GatewayStatusDecoder;
 import io.holdfast.protocol.sbe.MatcherStatusEncoder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -49,6 +50,7 @@ final class GatewayLink {
     private final IntArrayQueue pendingStateQueue = new IntArrayQueue();
     private final BitSet pendingStateSet = new BitSet();
     private long directoryVersion = UNKNOWN_DIRECTORY_VERSION;
+    private long excessCount = GatewayStatusDecoder.excessCountNullValue();
 
     GatewayLink(
             Link link, CommitAnnouncer announcer, IntPredicate isGatewayReachable, DeliveryLimits limits, long nowNs) {
@@ -114,5 +116,12 @@ final class GatewayLink {
     void raiseDirectoryVersion(long version) {
         directoryVersion =
                 directoryVersion == UNKNOWN_DIRECTORY_VERSION ? version : Math.max(directoryVersion, version);
+    }
+
+    /** Returns the change of GatewayStatus.excessCount since the previous status, or 0 if that had none. */
+    long updateExcessCount(long newCount) {
+        long change = excessCount == GatewayStatusDecoder.excessCountNullValue() ? 0 : newCount - excessCount;
+        excessCount = newCount;
+        return change;
     }
 }

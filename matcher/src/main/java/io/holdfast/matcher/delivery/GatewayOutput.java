@@ -115,6 +115,10 @@ public final class GatewayOutput implements Agent {
         sendStatusOrClose(environment.getClock().getNanoTime());
     }
 
+    public void onGatewayResponses(int sessionId, int responseCount) {
+        overload.countGatewayResponses(sessionId, responseCount);
+    }
+
     public void onReportAppended(int sessionId, long reportIndex, DirectBuffer buffer, int offset, int length) {
         subscribeOwnerIfFirst(sessionId, reportIndex);
         // A drop copy is no request. The gateways charge it to its firm.
@@ -251,8 +255,8 @@ public final class GatewayOutput implements Agent {
         subscriptions.subscribe(gateway, sessionId, sessionEpoch, nextReportIndex);
     }
 
-    void onGatewayOverloaded() {
-        overload.onGatewayOverloaded(environment.getClock().getNanoTime());
+    void onExcessCount(GatewayLink gateway, long excessCount) {
+        overload.addExcessRequests(gateway.updateExcessCount(excessCount));
     }
 
     FetchServer getFetchServer() {

@@ -1,8 +1,8 @@
 package io.holdfast.matcher.delivery;
 
 /**
- * Finds what the gateways need to shed load alike: whether any of them is overloaded by this leader's apply backlog, and the spread of
- * every firm, whose share is then too small to show in the short intervals of the {@link FairRateController}.
+ * Finds what the gateways need to shed load alike: whether this leader is overloaded, and the spreads of the <em>heavy</em> firms,
+ * which send at least an equal share of what it applies. The shares are then too small to show in the short intervals of the {@link FairRateController}.
  */
 final class OverloadMonitor {
     private static final long INTERVAL_NS = 500_000_000L;
@@ -11,36 +11,50 @@ final class OverloadMonitor {
     private static final long MIN_BACKLOG_NS = 15_000_000L;
 
     private final FirmLoads loads;
+    private final OverloadDetector detector = new OverloadDetector();
     private boolean isCounting;
     private boolean hasSeenBacklog;
+    private int appliedCount;
     private long intervalEndNs;
-    private long overloadEndNs = Long.MIN_VALUE;
 
     OverloadMonitor(FirmLoads loads) {
         this.loads = loads;
     }
 
-    void onGatewayOverloaded(long nowNs) {
-        overloadEndNs = nowNs + INTERVAL_NS;
+    /** See {@link OverloadDetector#addExcessRequests}. */
+    void addExcessRequests(long requestCount) {
+        detector.addExcessRequests(requestCount);
     }
 
-    /** A gateway whose own link is the limit does not count. */
     boolean isOverloaded(long nowNs) {
-        return isCounting && nowNs < overloadEndNs;
+        return detector.isOverloaded(nowNs);
     }
 
     void countRequest(int sessionId) {
+        detector.countAppliedRequest();
         if (isCounting) {
-            loads.countRequest(sessionId);
+            appliedCount++;
+            loads.countRequests(sessionId, 1);
+        }
+    }
+
+    /** Counts requests that their gateway has answered, which keep a firm that is shed heavy. */
+    void countGatewayResponses(int sessionId, int responseCount) {
+        if (isCounting) {
+            loads.countRequests(sessionId, responseCount);
         }
     }
 
     void pollBacklog(long backlogNs, long nowNs) {
-        if (isCounting && nowNs >= intervalEndNs) {
+        boolean wasOverloaded = isOverloaded(nowNs);
+        detector.pollTimer(isCounting, nowNs);
+        boolean hasOverloadStarted = !wasOverloaded && isOverloaded(nowNs);
+        if (isCounting && (nowNs >= intervalEndNs || (hasOverloadStarted && hasSeenBacklog))) {
             if (hasSeenBacklog) {
-                loads.finishInterval();
+                loads.publishHeavyFirms(appliedCount);
             }
             loads.clearCounts();
+            appliedCount = 0;
             isCounting = false;
         }
         if (backlogNs >= MIN_BACKLOG_NS) {

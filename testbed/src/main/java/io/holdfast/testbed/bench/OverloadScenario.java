@@ -98,6 +98,14 @@ final class OverloadScenario {
 
         OverloadSummary light =
                 OverloadSummary.of(window, OverloadSummary.selectLightFirms(sessions, LIGHT_FIRM_COUNT));
+        long firmCount = sessions.stream()
+                .map(session -> session.getProfile().firm())
+                .distinct()
+                .count();
+        // Above 1, even these firms send more than an equal share, and may be shed.
+        figures.addDiagnostic(
+                "light_equal_shares",
+                light.getRequestCount() / capacityCount * firmCount / Math.min(firmCount, LIGHT_FIRM_COUNT));
         figures.addFigure("light_refusals", (double) light.getRefusedCount(), Target.atMost(0));
         figures.addFigure("light_p99_ms", light.getLatency().p99Us() / 1e3, MAX_P99_MS);
 

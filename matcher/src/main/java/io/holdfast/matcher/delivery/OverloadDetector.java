@@ -1,0 +1,80 @@
+package io.holdfast.matcher.delivery;
+
+/**
+ * Tells whether requests keep arriving faster than the leader applies them, and already amount to more than a second's work. A
+ * shorter burst does not, and the queue of brokers who wait for their responses does not grow.
+ */
+final class OverloadDetector {
+    private static final long INTERVAL_NS = 100_000_000L;
+    private static final int INTERVALS_PER_SECOND = (int) (1_000_000_000L / INTERVAL_NS);
+
+    /** A single burst can span two intervals, and shows in the mean of a third. */
+    private static final int MIN_INTERVAL_COUNT = 4;
+
+    /** A queue that grows more slowly takes 20 s to delay a request by a second. */
+    private static final double MIN_GROWTH = 0.05;
+
+    private static final long OVERLOAD_TIMEOUT_NS = 500_000_000L;
+
+    /** The requests that each of the last intervals has applied. Their maximum keeps a brief slowdown from being an overload. */
+    private final long[] appliedCounts = new long[INTERVALS_PER_SECOND];
+
+    private int nextCountIndex;
+    private long intervalStartNs;
+    private long appliedCount;
+    private long excessCount;
+    private long previousAppliedCount;
+    private long previousExcessCount;
+    private int growingIntervalCount;
+    private long demandCount;
+    private long overloadEndNs = Long.MIN_VALUE;
+
+    void countAppliedRequest() {
+        appliedCount++;
+    }
+
+    /** Adds the requests that a gateway has received, less those that it has transmitted. */
+    void addExcessRequests(long requestCount) {
+        excessCount += requestCount;
+    }
+
+    boolean isOverloaded(long nowNs) {
+        return nowNs < overloadEndNs;
+    }
+
+    /** Without {@code hasApplyBacklog}, the limit is some gateway's own, which must not make the others shed load. */
+    void pollTimer(boolean hasApplyBacklog, long nowNs) {
+        long elapsedNs = Math.abs(nowNs - intervalStartNs);
+        if (elapsedNs < INTERVAL_NS) {
+            return;
+        }
+        // The windows open in steps, so each figure is the mean of two intervals.
+        long meanAppliedCount = (previousAppliedCount + appliedCount * INTERVAL_NS / elapsedNs) / 2;
+        long meanExcessCount = (previousExcessCount + excessCount) / 2;
+        previousAppliedCount = appliedCount * INTERVAL_NS / elapsedNs;
+        previousExcessCount = excessCount;
+        appliedCounts[nextCountIndex] = meanAppliedCount;
+        nextCountIndex = (nextCountIndex + 1) % appliedCounts.length;
+        if (hasApplyBacklog && meanExcessCount > MIN_GROWTH * meanAppliedCount) {
+            growingIntervalCount++;
+            demandCount += appliedCount + excessCount;
+            if (isOverloaded(nowNs) || (growingIntervalCount >= MIN_INTERVAL_COUNT && demandCount > findCapacity())) {
+                overloadEndNs = nowNs + OVERLOAD_TIMEOUT_NS;
+            }
+        } else {
+            growingIntervalCount = 0;
+            demandCount = 0;
+        }
+        intervalStartNs = nowNs;
+        appliedCount = 0;
+        excessCount = 0;
+    }
+
+    private long findCapacity() {
+        long maxCount = 0;
+        for (long count : appliedCounts) {
+            maxCount = Math.max(maxCount, count);
+        }
+        return maxCount * INTERVALS_PER_SECOND;
+    }
+}
