@@ -98,9 +98,9 @@ final class LatencyComparator {
         return reason;
     }
 
-    /** Tells whether no member is so much faster that this replica would at once transfer to it. */
+    /** Tells whether this replica writes no snapshot, and no member is so much faster that it would at once transfer to it. */
     boolean isCompetitive(long nowNs) {
-        boolean isCompetitive = !replica.isDiskStalled();
+        boolean isCompetitive = !replica.isDiskStalled() && !replica.isWritingSnapshot();
         for (MemberView peer : replica.getPeers()) {
             isCompetitive &= !peer.isReachable(nowNs)
                     || !peer.answersProbes()

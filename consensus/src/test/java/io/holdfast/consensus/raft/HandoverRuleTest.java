@@ -181,6 +181,22 @@ class HandoverRuleTest {
     }
 
     @Test
+    void electsNoSuccessorThatHasJustStartedASnapshot() {
+        int successor = IntStream.range(0, memberCount)
+                .filter(member -> cluster.getLog(member).isSuccessor())
+                .findFirst()
+                .orElseThrow();
+        cluster.getStateMachine(successor).holdsSnapshot = true;
+        cluster.getLog(successor).requestSnapshot();
+        cluster.waitUntil("the snapshot starts", cluster.getLog(successor)::isWritingSnapshot);
+
+        cluster.getNode(leader).powerOff();
+        cluster.waitForLeaderOtherThan(leader);
+
+        assertThat(cluster.findLeader()).isNotEqualTo(successor);
+    }
+
+    @Test
     void skipsDistantMemberInTheHandoverBeforeItsSnapshot() {
         int distant = cluster.findFollower(1);
         makeDistant(distant);
