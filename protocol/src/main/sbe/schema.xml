@@ -131,6 +131,7 @@
       <validValue name="ORDER_TERMS_MISMATCH" sinceVersion="5" description="A replace has another ExecInst or MaxFloor than its order">73</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
+      <validValue name="FIRM_EXECUTED_LIMIT" sinceVersion="5">61</validValue>
       <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
       <validValue name="QUARANTINED" sinceVersion="5">80</validValue>
@@ -574,6 +575,7 @@
   <sbe:message name="DefineFirm" id="50" sinceVersion="3">
     <field name="maxOpenNotional" id="1" type="int64"
            description="In whole currency units"/>
+    <field name="maxExecutedNotional" id="453" type="int64" sinceVersion="5" description="Likewise, for one trading day"/>
     <data name="firm" id="2" type="Text"/>
   </sbe:message>
 
@@ -1104,6 +1106,8 @@
     <field name="maxOpenNotional" id="2" type="int64"/>
     <field name="openNotional" id="3" type="int64"
            description="Rounded up, and 0 for a firm without a limit"/>
+    <field name="maxExecutedNotional" id="453" type="int64" sinceVersion="5"/>
+    <field name="executedNotional" id="454" type="int64" sinceVersion="5" description="Of the open day, rounded up"/>
     <data name="firm" id="4" type="Text"/>
   </sbe:message>
 

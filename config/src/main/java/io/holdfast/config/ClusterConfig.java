@@ -165,7 +165,8 @@ public record ClusterConfig(
     /** Returns the lowest cluster version that keeps every column of the definitions. */
     public int getRequiredVersion() {
         TradingCalendar calendar = controls.calendar();
-        if (calendar != null && !calendar.auctions().isEmpty()) {
+        if ((calendar != null && !calendar.auctions().isEmpty())
+                || controls.firms().stream().anyMatch(firm -> firm.maxExecutedNotional() != 0)) {
             return ClusterVersion.V5;
         }
         boolean hasVersion5Session =

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 public final class FirmsCommand {
     private FirmsCommand() {}
 
-    @Command(name = "list", description = "Print whether each firm is blocked, its limit and its open notional.")
+    @Command(name = "list", description = "Print whether each firm is blocked, its limits and its notionals.")
     static final class ListFirms extends AdminCommand {
         @Override
         void runCommand(ClusterFile file, OperatorClient client) {
@@ -32,11 +32,14 @@ public final class FirmsCommand {
 
         private static Row createRow(FirmInfo firm) {
             long limit = firm.definition().maxOpenNotional();
+            long executedLimit = firm.definition().maxExecutedNotional();
             return new Row()
                     .addValue("firm", firm.definition().firm())
                     .addValue("blocked", firm.isBlocked())
                     .addValue("max_open_notional", limit == 0 ? null : limit)
-                    .addValue("open_notional", limit == 0 ? null : firm.openNotional());
+                    .addValue("open_notional", limit == 0 && executedLimit == 0 ? null : firm.openNotional())
+                    .addValue("max_executed_notional", executedLimit == 0 ? null : executedLimit)
+                    .addValue("executed_notional", firm.executedNotional());
         }
     }
 

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 public final class FirmsFile {
     public static final String FILE_NAME = "firms.csv";
 
-    private static final CsvFormat FORMAT =
-            new CsvFormat(List.of("firm"), List.of("max_open_notional"), TextFiles.Access.OWNER);
+    private static final CsvFormat FORMAT = new CsvFormat(
+            List.of("firm"), List.of("max_open_notional", "max_executed_notional"), TextFiles.Access.OWNER);
 
     private FirmsFile() {}
 
@@ -25,7 +25,9 @@ public final class FirmsFile {
                 throw row.createValueError("firm", "the firm of a session, in the same letter case");
             }
             return new FirmDefinition(
-                    row.getText("firm"), row.getLong("max_open_notional", 0, SessionsFile.MAX_LIMIT, 0));
+                    row.getText("firm"),
+                    row.getLong("max_open_notional", 0, SessionsFile.MAX_LIMIT, 0),
+                    row.getLong("max_executed_notional", 0, SessionsFile.MAX_LIMIT, 0));
         });
     }
 
@@ -36,6 +38,7 @@ public final class FirmsFile {
     public static Map<String, String> toRow(FirmDefinition firm) {
         Map<String, String> row = FORMAT.createRow(firm.firm());
         CsvFormat.putOptional(row, "max_open_notional", firm.maxOpenNotional(), 0L);
+        CsvFormat.putOptional(row, "max_executed_notional", firm.maxExecutedNotional(), 0L);
         return row;
     }
 }

@@ -182,7 +182,8 @@ final class FillOrKillCheck {
 
     /** The highest price is the first that a sell order reaches, and the last that a buy order reaches. */
     private boolean exceedsNotionalLimit(BookDepth depth, long tradedQuantity) {
-        long maxPrice = state.policies.computeMaxPrice(taker.sessionId, taker.getQuantity());
+        long maxPrice =
+                Math.min(taker.maxFirmPrice, state.policies.computeMaxPrice(taker.sessionId, taker.getQuantity()));
         long key = depth.instrument.toLevelKey(depth.isBuy, maxPrice);
         return depth.isBuy ? sumForeignQuantity(depth, key - 1) > 0 : sumForeignQuantity(depth, key) < tradedQuantity;
     }

@@ -634,7 +634,7 @@ public final class MatchingEngine {
     private boolean mayBeLimitedByUnsweptNotional() {
         return state.policies.hasFirmLimit(request.sessionId)
                 && sweeps.hasWork()
-                && (request.isRestingOrder() || request.type == RequestType.REPLACE)
+                && (request.type == RequestType.NEW_ORDER || request.type == RequestType.REPLACE)
                 && state.firms.exceedsLimit(request, 0);
     }
 }

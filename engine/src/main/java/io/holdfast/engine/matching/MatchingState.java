@@ -103,7 +103,7 @@ final class MatchingState {
         clOrdIds = new ClOrdIds(memory, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders, counters);
         refusedClOrdIds = new RefusedClOrdIds(memory);
         sessionOrders = new SessionOrders(memory, orders, counters);
-        firms = new Firms(memory, policies, orders, sessionOrders);
+        firms = new Firms(memory, policies, orders, sessionOrders, counters, rules);
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
         bookEvents = new BookEvents(memory, orders, instruments, hours.isOpen());
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters, bookEvents);

@@ -103,6 +103,7 @@ final class OrderMatcher {
         }
         taker.setOrder(sessionId, order, instrument);
         taker.checksNotionalAtFills = taker.isMarketOrder || state.rules.isVersion4Active();
+        taker.maxFirmPrice = state.firms.computeMaxPrice(sessionId, order);
         if (!taker.hasBand) {
             startMatching();
         } else if (taker.minQuantity != 0 && state.rules.isVersion4Active() && findMakerBeyondBand() != 0) {
@@ -307,7 +308,7 @@ final class OrderMatcher {
 
     void fillOrder(int sessionId, int order, long tradeId, int quantity, long price, byte liquidity) {
         orders.addFill(order, quantity, price);
-        state.firms.addFill(sessionId, order, quantity);
+        state.firms.addFill(sessionId, order, quantity, price);
         if (orders.getLeavesQuantity(order) == 0) {
             closer.closeOrder(sessionId, order, FixCodes.STATUS_FILLED, Reason.NONE);
         }
@@ -384,7 +385,10 @@ final class OrderMatcher {
                 orders.getPrice(order));
     }
 
-    private void cancelTaker(Reason reason) {
+    private void cancelTaker(Reason cause) {
+        boolean isFirmLimitLower = cause == Reason.NOTIONAL_LIMIT
+                && taker.maxFirmPrice < state.policies.computeMaxPrice(taker.sessionId, taker.getQuantity());
+        Reason reason = isFirmLimitLower ? Reason.FIRM_EXECUTED_LIMIT : cause;
         boolean isBoundedByBand = reason == Reason.UNFILLED_REMAINDER && taker.isMarketOrder && taker.hasBand;
         closer.cancelOrder(taker.sessionId, taker.order, isBoundedByBand ? Reason.UNFILLED_IN_PRICE_BAND : reason);
         taker.order = 0;
@@ -392,7 +396,9 @@ final class OrderMatcher {
 
     /** A market order has no price to validate on entry, and a sell order may trade above its own. */
     private boolean exceedsNotionalLimit(int maker) {
-        return taker.checksNotionalAtFills
-                && state.policies.exceedsNotionalLimit(taker.sessionId, orders.getPrice(maker), taker.getQuantity());
+        long price = orders.getPrice(maker);
+        return price > taker.maxFirmPrice
+                || (taker.checksNotionalAtFills
+                        && state.policies.exceedsNotionalLimit(taker.sessionId, price, taker.getQuantity()));
     }
 }

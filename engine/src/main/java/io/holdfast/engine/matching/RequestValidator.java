@@ -45,13 +45,19 @@ final class RequestValidator {
             return Reason.UNSUPPORTED_TIME_IN_FORCE;
         }
         reason = validateTerms(request, instrument, request.isAuctionOnly());
-        if (reason != Reason.NONE || !request.isRestingOrder()) {
+        if (reason != Reason.NONE) {
             return reason;
         }
-        if (state.isAtOpenOrderLimit(request.sessionId)) {
+        if (request.isRestingOrder() && state.isAtOpenOrderLimit(request.sessionId)) {
             return Reason.OPEN_ORDER_LIMIT;
         }
-        return state.firms.exceedsLimit(request, 0) ? Reason.FIRM_NOTIONAL_LIMIT : Reason.NONE;
+        // Nothing bounds the price of a market order that waits for an uncross.
+        if (request.orderType == OrderType.MARKET
+                && request.isRestingOrder()
+                && state.firms.hasExecutedLimit(request.sessionId)) {
+            return Reason.FIRM_EXECUTED_LIMIT;
+        }
+        return state.firms.findExceededLimit(request, 0);
     }
 
     /** Validates a cancel or a replace of {@code order}, which is 0 if OrigClOrdID names none. */
@@ -115,7 +121,7 @@ final class RequestValidator {
         if (request.quantity <= orders.getFilledQuantity(order)) {
             return Reason.QUANTITY_NOT_ABOVE_FILLED;
         }
-        return state.firms.exceedsLimit(request, order) ? Reason.FIRM_NOTIONAL_LIMIT : Reason.NONE;
+        return state.firms.findExceededLimit(request, order);
     }
 
     Reason validateMassRequest(Request request, @Nullable Instrument instrument) {

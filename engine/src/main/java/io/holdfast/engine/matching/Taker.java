@@ -21,6 +21,10 @@ final class Taker {
     int minQuantity;
 
     boolean checksNotionalAtFills;
+
+    /** A fill at a higher price could exceed the firm's daily limit. */
+    long maxFirmPrice;
+
     SelfTradePolicy selfTradePolicy = SelfTradePolicy.ALLOW;
     boolean isMakerBuy;
     int makerBook;

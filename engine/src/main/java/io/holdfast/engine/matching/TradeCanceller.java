@@ -90,6 +90,7 @@ public final class TradeCanceller {
         // The report must not show an order as open that a bulk cancel covers.
         closer.applyBarriers(orders.getSessionId(order), order);
         orders.removeFill(order, command.quantity(), command.price());
+        state.firms.addExecutedNotional(orders.getSessionId(order), -command.quantity(), command.price());
         reports.reportTradeCancel(order, command.tradeId(), command.quantity(), command.price(), execId);
     }
 

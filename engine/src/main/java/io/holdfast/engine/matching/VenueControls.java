@@ -99,7 +99,7 @@ public final class VenueControls {
 
     /** Only the fixed-size fields of {@code definition} are read. */
     public void defineFirm(int firmId, DefineFirmDecoder definition) {
-        state.firms.setMaxOpenNotional(firmId, definition.maxOpenNotional());
+        state.firms.setLimits(firmId, definition.maxOpenNotional(), Math.max(0, definition.maxExecutedNotional()));
     }
 
     /** Encodes the fixed-size fields into an {@code encoder} that is already wrapped. */

@@ -172,9 +172,14 @@ public final class MatchingFixture {
     }
 
     public void defineFirm(int firmId, long maxOpenNotional) {
+        defineFirm(firmId, maxOpenNotional, 0);
+    }
+
+    public void defineFirm(int firmId, long maxOpenNotional, long maxExecutedNotional) {
         new DefineFirmEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                .maxOpenNotional(maxOpenNotional);
+                .maxOpenNotional(maxOpenNotional)
+                .maxExecutedNotional(maxExecutedNotional);
         engine.getControls()
                 .defineFirm(firmId, new DefineFirmDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }

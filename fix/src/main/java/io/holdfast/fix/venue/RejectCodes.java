@@ -21,7 +21,7 @@ final class RejectCodes {
         int code = switch (reason) {
             case UNKNOWN_SYMBOL -> 1;
             case INSTRUMENT_HALTED, VENUE_CLOSED -> 2;
-            case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT, FIRM_NOTIONAL_LIMIT -> 3;
+            case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT, FIRM_NOTIONAL_LIMIT, FIRM_EXECUTED_LIMIT -> 3;
             case UNKNOWN_ORDER, NO_MATCHING_ORDERS, ORDER_ID_MISMATCH -> 5;
             case DUPLICATE_CL_ORD_ID -> 6;
             case EXPIRED, RESENT_UNSEEN -> 8;

@@ -156,6 +156,24 @@ class TradesTest {
     }
 
     @Test
+    void dailyLimitOnExecutedNotionalOutlastsLeaderKill() throws Exception {
+        TestSession session = TestSession.ofBroker(
+                cluster.getNodes().getClusterFile().readBrokers().getFirst());
+        cluster.writeFile("firms.csv", "firm,max_executed_notional\n" + session.firm() + ",100\n");
+        runCommand(cluster, "apply-config").assertExitCode(0);
+        StockEngine buyer = startEngine(session);
+        startEngine(cluster.addSession()).expectResponse(formatSell("S", symbol, 100, "10"), "150=0");
+        buyer.expectResponse(formatBuy("A", symbol, 8, "10") + "|59=3", "150=0");
+        buyer.expectMessage("150=F");
+
+        cluster.getNodes().killNode(cluster.findLeader());
+
+        buyer.expectResponse(formatBuy("B", symbol, 3, "10") + "|59=3", "150=8|103=3");
+        assertThat(runCommand(cluster, "firms", "list", "--json").assertExitCode(0))
+                .contains("\"max_executed_notional\":100,\"executed_notional\":80");
+    }
+
+    @Test
     void cancelNeedsAnExistingTradeAndAReason() {
         assertThat(runCommand(cluster, "trades", "cancel", "999999", "--reason", "unknown")
                         .assertExitCode(4))

@@ -1,5 +1,7 @@
 package io.holdfast.engine.matching.controls;
 
+import io.holdfast.engine.matching.order.Counters;
+import io.holdfast.engine.matching.order.MatchingRules;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.order.SessionOrders;
@@ -7,11 +9,13 @@ import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmInfoEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 
 /**
- * What applies to all sessions of a firm together: the kill switch and the limit on open notional. The open notional is
- * the sum of price times open quantity over the orders that can rest. It has 128 bits, and is kept only while the firm has
- * a limit. Each session's flags repeat both settings, so the orders of other firms never read this table.
+ * What applies to all sessions of a firm together: the kill switch, and the limits on open and on executed notional. The open
+ * notional is the sum of price times open quantity over the orders that can rest, and is kept only while the firm has a limit.
+ * Both sums have 128 bits. Each session's flags repeat the settings, so only the fills of other firms read this table.
  */
 public final class Firms {
     private static final int RECORD_SIZE = 64;
@@ -20,13 +24,30 @@ public final class Firms {
     private static final int OPEN_NOTIONAL_HIGH = 16;
     private static final int IS_BLOCKED = 24;
 
+    /** The day of the executed notional, so that a close need not clear it. */
+    private static final int EXECUTED_DAY = 28;
+
+    private static final int MAX_EXECUTED_NOTIONAL = 32;
+    private static final int EXECUTED_NOTIONAL_LOW = 40;
+    private static final int EXECUTED_NOTIONAL_HIGH = 48;
+
     private final RecordTable records;
     private final SessionPolicies policies;
     private final Orders orders;
     private final SessionOrders sessionOrders;
+    private final Counters counters;
+    private final MatchingRules rules;
     private final Int128 sum = new Int128();
 
-    public Firms(StateMemory memory, SessionPolicies policies, Orders orders, SessionOrders sessionOrders) {
+    public Firms(
+            StateMemory memory,
+            SessionPolicies policies,
+            Orders orders,
+            SessionOrders sessionOrders,
+            Counters counters,
+            MatchingRules rules) {
+        this.counters = counters;
+        this.rules = rules;
         this.records = new RecordTable(memory, "matching.firms", RECORD_SIZE);
         this.policies = policies;
         this.orders = orders;
@@ -38,12 +59,13 @@ public final class Firms {
         policies.forEachSession(firmId, this::updateSessionFlags);
     }
 
-    /** {@code limit} is in whole currency units, or 0 for none. A firm's first limit takes a pass over its orders. */
-    public void setMaxOpenNotional(int firmId, long limit) {
-        boolean needsCount = limit != 0 && records.getLong(firmId, MAX_OPEN_NOTIONAL) == 0;
-        records.putLong(firmId, MAX_OPEN_NOTIONAL, limit);
+    /** The limits are in whole currency units, or 0 for none. A firm's first limit takes a pass over its orders. */
+    public void setLimits(int firmId, long maxOpenNotional, long maxExecutedNotional) {
+        boolean needsCount = !hasLimit(firmId);
+        records.putLong(firmId, MAX_OPEN_NOTIONAL, maxOpenNotional);
+        records.putLong(firmId, MAX_EXECUTED_NOTIONAL, rules.countsExecutedNotional() ? maxExecutedNotional : 0);
         policies.forEachSession(firmId, this::updateSessionFlags);
-        if (limit == 0) {
+        if (!hasLimit(firmId)) {
             records.putLong(firmId, OPEN_NOTIONAL_LOW, 0);
             records.putLong(firmId, OPEN_NOTIONAL_HIGH, 0);
         } else if (needsCount) {
@@ -54,8 +76,7 @@ public final class Firms {
     /** Must follow each definition of the session. */
     public void updateSessionFlags(int sessionId) {
         int firmId = policies.getFirmId(sessionId);
-        policies.setFirmFlags(
-                sessionId, records.getInt(firmId, IS_BLOCKED) != 0, records.getLong(firmId, MAX_OPEN_NOTIONAL) != 0);
+        policies.setFirmFlags(sessionId, records.getInt(firmId, IS_BLOCKED) != 0, hasLimit(firmId));
     }
 
     /** Counts the open quantity of an order that has just got its terms. */
@@ -72,20 +93,38 @@ public final class Firms {
         }
     }
 
-    public void addFill(int sessionId, int order, int quantity) {
+    public void addFill(int sessionId, int order, int quantity, long price) {
+        addExecutedNotional(sessionId, quantity, price);
         if (policies.hasFirmLimit(sessionId)) {
             addQuantity(sessionId, order, -quantity);
         }
     }
 
+    /** {@code quantity} is negative for a cancelled trade. */
+    public void addExecutedNotional(int sessionId, int quantity, long price) {
+        if (rules.countsExecutedNotional()) {
+            int firmId = policies.getFirmId(sessionId);
+            // The trade may precede the count, or the session's move to this firm.
+            if (!addDailySum(sum.setValue(0, 0), firmId)
+                    .addProduct(price, quantity)
+                    .isPositive()) {
+                sum.setValue(0, 0);
+            }
+            records.putInt(firmId, EXECUTED_DAY, counters.getDay());
+            records.putLong(firmId, EXECUTED_NOTIONAL_HIGH, sum.getHigh());
+            records.putLong(firmId, EXECUTED_NOTIONAL_LOW, sum.getLow());
+        }
+    }
+
     /**
-     * Tells whether the terms of {@code request} would raise the firm's open notional, and to above its limit.
+     * Returns the limit that the terms of a new order or replace would pass, or NONE. Terms that raise no notional pass none.
+     * The open notional counts against the daily limit too, since nothing stops a resting order from trading.
      *
      * @param replacedOrder the order that gets those terms, or 0 for a new one
      */
-    public boolean exceedsLimit(Request request, int replacedOrder) {
+    public Reason findExceededLimit(Request request, int replacedOrder) {
         if (!policies.hasFirmLimit(request.sessionId)) {
-            return false;
+            return Reason.NONE;
         }
         int firmId = policies.getFirmId(request.sessionId);
         sum.setValue(0, 0).addProduct(request.price, request.quantity);
@@ -93,17 +132,67 @@ public final class Firms {
             sum.addProduct(request.price, -orders.getFilledQuantity(replacedOrder))
                     .addProduct(orders.getPrice(replacedOrder), -orders.getLeavesQuantity(replacedOrder));
         }
-        return sum.isPositive()
-                && sum.addValue(records.getLong(firmId, OPEN_NOTIONAL_HIGH), records.getLong(firmId, OPEN_NOTIONAL_LOW))
-                        .addProduct(records.getLong(firmId, MAX_OPEN_NOTIONAL), -Messages.PRICE_SCALE)
-                        .isPositive();
+        if (!sum.isPositive()) {
+            return Reason.NONE;
+        }
+        sum.addValue(records.getLong(firmId, OPEN_NOTIONAL_HIGH), records.getLong(firmId, OPEN_NOTIONAL_LOW));
+        if ((request.isRestingOrder() || request.type == RequestType.REPLACE)
+                && isSumAbove(records.getLong(firmId, MAX_OPEN_NOTIONAL))) {
+            return Reason.FIRM_NOTIONAL_LIMIT;
+        }
+        addDailySum(sum, firmId);
+        return isSumAbove(records.getLong(firmId, MAX_EXECUTED_NOTIONAL)) ? Reason.FIRM_EXECUTED_LIMIT : Reason.NONE;
+    }
+
+    public boolean exceedsLimit(Request request, int replacedOrder) {
+        return findExceededLimit(request, replacedOrder) != Reason.NONE;
+    }
+
+    public boolean hasExecutedLimit(int sessionId) {
+        return policies.hasFirmLimit(sessionId)
+                && records.getLong(policies.getFirmId(sessionId), MAX_EXECUTED_NOTIONAL) != 0;
+    }
+
+    /** Returns the highest price at which the open quantity of an incoming order stays within the daily limit. */
+    public long computeMaxPrice(int sessionId, int order) {
+        if (!hasExecutedLimit(sessionId)) {
+            return Long.MAX_VALUE;
+        }
+        int firmId = policies.getFirmId(sessionId);
+        int quantity = orders.getLeavesQuantity(order);
+        addDailySum(loadOpenNotional(firmId), firmId)
+                .negateValue()
+                .addProduct(orders.canRest(order) ? orders.getPrice(order) : 0, quantity)
+                .addProduct(records.getLong(firmId, MAX_EXECUTED_NOTIONAL), Messages.PRICE_SCALE);
+        return sum.isPositive() ? sum.divideRoundingDown(quantity) : 0;
     }
 
     /** Encodes the fixed fields into an {@code encoder} that is already wrapped. */
     public void encodeFirm(int firmId, FirmInfoEncoder encoder) {
         encoder.blocked(Messages.toFlag(records.getInt(firmId, IS_BLOCKED) != 0))
                 .maxOpenNotional(records.getLong(firmId, MAX_OPEN_NOTIONAL))
-                .openNotional(loadOpenNotional(firmId).divideRoundingUp(Messages.PRICE_SCALE));
+                .openNotional(loadOpenNotional(firmId).divideRoundingUp(Messages.PRICE_SCALE))
+                .maxExecutedNotional(records.getLong(firmId, MAX_EXECUTED_NOTIONAL))
+                .executedNotional(addDailySum(sum.setValue(0, 0), firmId).divideRoundingUp(Messages.PRICE_SCALE));
+    }
+
+    private boolean hasLimit(int firmId) {
+        return records.getLong(firmId, MAX_OPEN_NOTIONAL) != 0 || records.getLong(firmId, MAX_EXECUTED_NOTIONAL) != 0;
+    }
+
+    /** {@code limit} is in whole currency units, or 0 for none. */
+    private boolean isSumAbove(long limit) {
+        boolean isAbove = sum.addProduct(limit, -Messages.PRICE_SCALE).isPositive();
+        sum.addProduct(limit, Messages.PRICE_SCALE);
+        return isAbove && limit != 0;
+    }
+
+    private Int128 addDailySum(Int128 target, int firmId) {
+        return records.getInt(firmId, EXECUTED_DAY) != counters.getDay()
+                ? target
+                : target.addValue(
+                        records.getLong(firmId, EXECUTED_NOTIONAL_HIGH),
+                        records.getLong(firmId, EXECUTED_NOTIONAL_LOW));
     }
 
     private void addRestingOrders(int sessionId) {

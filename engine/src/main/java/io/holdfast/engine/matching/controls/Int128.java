@@ -31,17 +31,33 @@ final class Int128 {
         return addValue(Math.multiplyHigh(firstFactor, secondFactor), firstFactor * secondFactor);
     }
 
+    Int128 negateValue() {
+        return setValue(~high, ~low).addValue(0, 1);
+    }
+
     boolean isPositive() {
         return high > 0 || (high == 0 && low != 0);
     }
 
     /** Returns at most Long.MAX_VALUE. The value must not be negative. */
     long divideRoundingUp(long divisor) {
+        return divideValue(divisor - 1, divisor);
+    }
+
+    /** Like {@link #divideRoundingUp}. */
+    long divideRoundingDown(long divisor) {
+        return divideValue(0, divisor);
+    }
+
+    private long divideValue(long addend, long divisor) {
+        if (high == 0 && low >= 0 && low + addend >= 0) {
+            return (low + addend) / divisor;
+        }
         return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(high)
                         .putLong(low)
                         .array())
-                .add(BigInteger.valueOf(divisor - 1))
+                .add(BigInteger.valueOf(addend))
                 .divide(BigInteger.valueOf(divisor))
                 .min(BigInteger.valueOf(Long.MAX_VALUE))
                 .longValue();

@@ -50,6 +50,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** Each firm has a daily sum of its fills, and may have a limit on it. */
+    public boolean countsExecutedNotional() {
+        return isActive(ClusterVersion.V5);
+    }
+
     /** Finished orders leave the state during the day, so their handles may be reused at any time. */
     public boolean evictsFinishedOrders() {
         return isActive(ClusterVersion.V5);
