@@ -28,6 +28,10 @@ final class AuctionFeature implements MarketFeature {
         isUsed = random.nextBoolean();
     }
 
+    boolean isUsed() {
+        return isUsed;
+    }
+
     /** A price band beside auctions excuses cancels, so half of these seeds have none. */
     @Override
     public ClusterPlan configureCluster(ClusterPlan plan) {

@@ -16,8 +16,7 @@ final class MarketSchedule implements MarketFeature {
             MifidFeature::new,
             TradeCancelFeature::new,
             SupervisionFeature::new,
-            AuctionFeature::new,
-            OrderTermsFeature::new);
+MarketSchedule::drawAuctionFeature, OrderTermsFeature::new, DailyLimitFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 
@@ -55,5 +54,11 @@ final class MarketSchedule implements MarketFeature {
     @Override
     public void checkRun(Simulation simulation) {
         features.forEach(feature -> feature.checkRun(simulation));
+    }
+
+    /** The operator's commands would override the calendar, so a seed has at most one of the two. */
+    private static MarketFeature drawAuctionFeature(RandomGenerator random) {
+        AuctionFeature operatorAuctions = new AuctionFeature(random);
+        return operatorAuctions.isUsed() ? operatorAuctions : new ScheduledAuctionFeature(random);
     }
 }

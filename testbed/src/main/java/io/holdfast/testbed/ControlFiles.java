@@ -18,8 +18,8 @@ import java.time.ZoneOffset;
 
 /** Turns on each of the venue's controls, with limits that the load never reaches. */
 final class ControlFiles {
-    private static final PriceBand BAND = new PriceBand(1000, 100 * Messages.PRICE_SCALE);
-    private static final long MAX_OPEN_NOTIONAL = 1_000_000_000_000L;
+    private static final PriceBand BAND = new PriceBand(1000, 100 * Messages.PRICE_SCALE, 2000, 120);
+    private static final long MAX_NOTIONAL = 1_000_000_000_000L;
 
     private ControlFiles() {}
 
@@ -45,7 +45,7 @@ final class ControlFiles {
         FirmsFile.writeFirms(
                 file.path().resolveSibling(FirmsFile.FILE_NAME),
                 config.sessions().stream()
-                        .map(session -> new FirmDefinition(session.firm(), MAX_OPEN_NOTIONAL))
+                        .map(session -> new FirmDefinition(session.firm(), MAX_NOTIONAL, MAX_NOTIONAL))
                         .distinct()
                         .toList());
         Path calendarPath = file.path().resolveSibling(CalendarFile.FILE_NAME);

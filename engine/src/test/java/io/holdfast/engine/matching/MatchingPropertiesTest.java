@@ -25,6 +25,7 @@ class MatchingPropertiesTest {
     private static final int VERSION_5_FROM_START = -2;
     private static final int VERSION_5_WITH_AUCTIONS = -3;
     private static final int VERSION_5_WITH_ORDER_TERMS = -4;
+    private static final int VERSION_5_WITH_CONTROLS = -10;
 
     /** Version 2 is activated at the start, in the middle or never. */
     private static final List<Integer> ACTIVATION_STEPS = List.of(0, STEP_COUNT / 2, STEP_COUNT);
@@ -58,6 +59,13 @@ class MatchingPropertiesTest {
     void orderTermsAgreeWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
         compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateRequest);
         compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateDeepBookRequest);
+}
+
+    @Property(seed = "453", tries = 150, shrinking = ShrinkingMode.OFF)
+    void staticBandAndDailyLimitAgreeWithReferenceModel(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_5_WITH_CONTROLS, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_5_WITH_CONTROLS, RequestGenerator::generateDeepBookRequest);
     }
 
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
@@ -72,7 +80,7 @@ class MatchingPropertiesTest {
         Random random = new Random(seed);
         RequestGenerator generator = new RequestGenerator(random);
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
-        comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS;
+        comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS || (activationStep == VERSION_5_WITH_CONTROLS && seed % 2 == 0);
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();
@@ -83,7 +91,17 @@ class MatchingPropertiesTest {
             } else if (step % 500 == 0 && activationStep < 0) {
                 comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
             }
-            if (activationStep <= VERSION_5_WITH_AUCTIONS && random.nextInt(40) == 0) {
+            if (activationStep == VERSION_5_WITH_CONTROLS && step == 0) {
+                comparison.defineControls(
+                        generator.getMiddlePrice(),
+                        500 * random.nextInt(1, 10),
+                        random.nextBoolean() ? 0 : generator.getDailyNotional());
+            } else if (activationStep == VERSION_5_WITH_CONTROLS
+                    && comparison.isInAuction()
+                    && random.nextInt(10) == 0) {
+                comparison.toggleAuction();
+            }
+            if (activationStep <= VERSION_5_WITH_AUCTIONS && activationStep != VERSION_5_WITH_CONTROLS && random.nextInt(40) == 0) {
                 comparison.toggleAuction();
             }
             if (activationStep <= VERSION_5_FROM_START && random.nextInt(30) == 0) {

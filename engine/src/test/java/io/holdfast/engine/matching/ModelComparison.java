@@ -43,7 +43,19 @@ final class ModelComparison {
         }
     }
 
-    void defineSession(int sessionId, TestPolicy policy) {
+    /** Under a daily limit, a session keeps its firm, as the engine demands of one with orders, and has no notional limit of its own. */
+    void defineSession(int sessionId, TestPolicy drawnPolicy) {
+        TestPolicy policy = model.controls.maxExecutedNotional == 0
+                ? drawnPolicy
+                : new TestPolicy(
+                        model.policies.get(sessionId).firmId(),
+                        drawnPolicy.isEnabled(),
+                        drawnPolicy.isDropCopy(),
+                        drawnPolicy.cancelsOnDisconnect(),
+                        drawnPolicy.selfTradePolicy(),
+                        drawnPolicy.maxOpenOrders(),
+                        drawnPolicy.maxQuantity(),
+                        0);
         fixture.defineSession(sessionId, policy);
         model.policies.put(sessionId, policy);
     }
@@ -85,11 +97,32 @@ final class ModelComparison {
     }
 
     void setHalted(boolean isHalted) {
-        fixture.defineInstrument("AAA", 0, 1, 1, isHalted);
+        fixture.defineInstrument(
+                "AAA",
+                encoder -> encoder.halted(Messages.toFlag(isHalted))
+                        .referencePrice(model.controls.definedPrice)
+                        .staticBandBasisPoints(model.controls.staticBasisPoints)
+                        .volatilityAuctionS(3600));
         model.haltedSymbols.clear();
         if (isHalted) {
             model.haltedSymbols.add("AAA");
         }
+    }
+
+    /** Must precede the first trade. Every firm gets {@code maxExecutedNotional}. */
+    void defineControls(long referencePrice, int staticBasisPoints, long maxExecutedNotional) {
+        model.controls.definedPrice = referencePrice;
+        model.controls.staticReferencePrice = referencePrice;
+        model.controls.staticBasisPoints = staticBasisPoints;
+        model.controls.maxExecutedNotional = maxExecutedNotional;
+        setHalted(false);
+        for (int firmId = 0; firmId < SESSION_COUNT; firmId++) {
+            fixture.defineFirm(firmId, 0, maxExecutedNotional);
+        }
+    }
+
+    boolean isInAuction() {
+        return !model.auctionSymbols.isEmpty();
     }
 
     /** Starts an auction of AAA, or ends it. Either ends a halt. */
@@ -130,6 +163,10 @@ final class ModelComparison {
                 && model.policies.get(request.sessionId).isDropCopy()) {
             // The model lacks these rules, which DropCopyStatusScenarioTest covers.
             return;
+        }
+        if (model.controls.maxExecutedNotional != 0) {
+            // The check at each fill counts the orders of a bulk cancel until they are reported.
+            finishBackgroundWork();
         }
         if (model.isVersion2) {
             addVersion2Inputs(request);

@@ -31,6 +31,7 @@ final class ReferenceModel {
     final Map<Integer, TestPolicy> policies = new HashMap<>();
     final Set<String> haltedSymbols = new HashSet<>();
     final Set<String> auctionSymbols = new HashSet<>();
+    final ReferenceControls controls = new ReferenceControls();
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
     boolean isVersion4;
@@ -71,6 +72,9 @@ final class ReferenceModel {
         BigInteger notional = BigInteger.ZERO;
         char status = '8';
         Reason reason = Reason.NONE;
+
+        /** The highest price at which the order stayed within its firm's daily limit when it came in. */
+        BigInteger maxFirmPrice;
 
         Order(TestRequest entry) {
             this.entry = entry;
@@ -153,6 +157,7 @@ final class ReferenceModel {
             order.quantity -= trade.fill.quantity();
             order.filledQuantity -= trade.fill.quantity();
             order.notional = order.notional.subtract(multiplyExactly(trade.fill.price(), trade.fill.quantity()));
+            controls.addExecutedNotional(getFirmId(order), multiplyExactly(trade.fill.price(), -trade.fill.quantity()));
             order.status = order.isOpen() && order.filledQuantity == 0 ? '0' : order.status;
             addUnsolicitedReport(order, 'H', trade.fill);
         }
@@ -160,6 +165,8 @@ final class ReferenceModel {
 
     void closeDay() {
         trades.clear();
+        controls.closeDay();
+        controls.setStaticReferencePrice("AAA", getReferencePrice("AAA"));
         cancelOrders(ReferenceModel::isDayOrder, Reason.END_OF_DAY);
         ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
     }
@@ -175,6 +182,7 @@ final class ReferenceModel {
             Order bid = bids.getFirst();
             Order offer = offers.getFirst();
             executeTrade(bid, offer, Math.min(bid.getLeavesQuantity(), offer.getLeavesQuantity()), price);
+            controls.setStaticReferencePrice(symbol, price);
         }
         restingOrders.stream()
                 .filter(order -> order.entry.symbol.equals(symbol) && order.price == 0)
@@ -190,7 +198,7 @@ final class ReferenceModel {
                 selectOrders(order -> order.entry.symbol.equals(symbol)).stream()
                         .map(Order::toInterest)
                         .toList(),
-                lastPrices.getOrDefault(symbol, 0L));
+                getReferencePrice(symbol));
         List<Order> excessiveOrders = Stream.of(true, false)
                 .flatMap(isBuy -> listAuctionOrders(symbol, isBuy, price).stream())
                 .filter(order -> (order.price == 0 || !order.isBuy())
@@ -337,13 +345,16 @@ final class ReferenceModel {
             restOrder(taker);
             return;
         }
+        taker.maxFirmPrice = taker.isOpen() && controls.maxExecutedNotional != 0
+                ? getFreeNotional(getFirmId(taker)).divide(BigInteger.valueOf(taker.getLeavesQuantity()))
+                : null;
         long minQuantity =
                 taker.entry.timeInForce == TimeInForce.FILL_OR_KILL ? taker.quantity : taker.entry.minQuantity;
         if (taker.isOpen() && minQuantity != 0) {
             killUnlessFillable(taker, minQuantity);
         }
-        while (taker.isOpen() && !listMakers(taker.entry, taker.price).isEmpty()) {
-            matchPair(taker, listMakers(taker.entry, taker.price).getFirst());
+        while (taker.isOpen() && !auctionSymbols.contains(taker.entry.symbol) && !listReachableMakers(taker).isEmpty()) {
+            matchPair(taker, listReachableMakers(taker).getFirst());
         }
         if (taker.isOpen() && canRest(taker.entry)) {
             restOrder(taker);
@@ -371,7 +382,7 @@ final class ReferenceModel {
 
     /** Each level offers its visible parts first, and then its hidden ones. */
     private void killUnlessFillable(Order taker, long minQuantity) {
-        List<Order> makers = listMakers(taker.entry, taker.price);
+        List<Order> makers = listReachableMakers(taker);
         List<Map.Entry<Order, Long>> parts = Stream.concat(
                         makers.stream().map(maker -> Map.entry(maker, maker.getVisibleQuantity())),
                         makers.stream()
@@ -398,6 +409,12 @@ final class ReferenceModel {
     private void matchPair(Order taker, Order maker) {
         Reason reason = findReasonNotToTrade(taker, maker);
         SelfTradePolicy policy = getPolicy(taker).selfTradePolicy();
+        if (reason == Reason.NONE
+                && (controls.isAboveStaticBand(maker.entry.symbol, maker.price)
+                        || controls.isBelowStaticBand(maker.entry.symbol, maker.price))) {
+            interruptTrading(taker);
+            return;
+        }
         if (reason == Reason.NONE) {
             long quantity = Math.min(taker.getLeavesQuantity(), maker.getVisibleQuantity());
             executeTrade(taker, maker, quantity, maker.price);
@@ -415,6 +432,48 @@ final class ReferenceModel {
         }
     }
 
+    private void interruptTrading(Order taker) {
+        if (isConfinedToStaticBand(taker)) {
+            cancelOrder(taker, Reason.UNFILLED_REMAINDER);
+            return;
+        }
+        if (!canRest(taker.entry)) {
+            cancelOrder(taker, Reason.VOLATILITY_AUCTION);
+        }
+        auctionSymbols.add(taker.entry.symbol);
+    }
+
+    private List<Order> listReachableMakers(Order taker) {
+return listMakers(taker.entry, taker.price).stream().filter(maker -> !isConfinedToStaticBand(taker) || !(taker.isBuy() ? controls.isAboveStaticBand(maker.entry.symbol, maker.price) : controls.isBelowStaticBand(maker.entry.symbol, maker.price))).toList();
+}
+
+private static boolean isConfinedToStaticBand(Order taker) { return taker.entry.timeInForce == TimeInForce.FILL_OR_KILL || taker.entry.minQuantity != 0;
+    }
+
+    private long getReferencePrice(String symbol) {
+        return lastPrices.getOrDefault(symbol, symbol.equals("AAA") ? controls.definedPrice : 0);
+    }
+
+    /** Returns the firm's daily limit, less what it has executed and what it has resting. */
+    private BigInteger getFreeNotional(int firmId) {
+        return selectOrders(order -> getFirmId(order) == firmId).stream()
+                .map(order -> multiplyExactly(order.price, order.getLeavesQuantity()))
+                .reduce(controls.getRemainingNotional(firmId), BigInteger::subtract);
+    }
+
+    private boolean exceedsDailyLimit(TestRequest request, Order replaced) {
+        BigInteger addedNotional = replaced == null
+                ? multiplyExactly(request.price, request.quantity)
+                : multiplyExactly(request.price, request.quantity - replaced.filledQuantity)
+                        .subtract(multiplyExactly(replaced.price, replaced.getLeavesQuantity()));
+        return controls.maxExecutedNotional != 0
+                && ((request.price == 0 && canRest(request))
+                        || (addedNotional.signum() > 0
+                                && addedNotional.compareTo(getFreeNotional(
+                                                policies.get(request.sessionId).firmId()))
+                                        > 0));
+    }
+
     private void executeTrade(Order first, Order second, long quantity, long price) {
         Fill fill = new Fill(++tradeCount, quantity, price);
         boolean isInAuction = auctionSymbols.contains(first.entry.symbol);
@@ -423,6 +482,7 @@ final class ReferenceModel {
         for (Order order : List.of(first, second)) {
             order.filledQuantity += fill.quantity();
             order.notional = order.notional.add(multiplyExactly(fill.price(), fill.quantity()));
+            controls.addExecutedNotional(getFirmId(order), multiplyExactly(price, quantity));
             order.status = order.filledQuantity == order.quantity ? '2' : '1';
             addUnsolicitedReport(
                     order, 'F', isVersion5 ? fill.withLiquidity(isInAuction ? 4 : order == first ? 2 : 1) : fill);
@@ -433,6 +493,9 @@ final class ReferenceModel {
     private Reason findReasonNotToTrade(Order taker, Order maker) {
         if (getPolicy(taker).selfTradePolicy() != SelfTradePolicy.ALLOW && getFirmId(taker) == getFirmId(maker)) {
             return Reason.SELF_TRADE;
+        }
+        if (taker.maxFirmPrice != null && BigInteger.valueOf(maker.price).compareTo(taker.maxFirmPrice) > 0) {
+            return Reason.FIRM_EXECUTED_LIMIT;
         }
         return (taker.price == 0 || isVersion4) && exceedsNotional(getPolicy(taker), maker.price, taker.quantity)
                 ? Reason.NOTIONAL_LIMIT
@@ -507,6 +570,7 @@ final class ReferenceModel {
                                 && canRest(request)
                                 && policy.maxOpenOrders() != 0
                                 && getOpenOrders(request.sessionId).size() >= policy.maxOpenOrders()),
+                Map.entry(Reason.FIRM_EXECUTED_LIMIT, hasTerms && exceedsDailyLimit(request, isNew ? null : target)),
                 Map.entry(
                         Reason.ORDER_TERMS_MISMATCH,
                         (request.isPostOnly && !entry.isPostOnly)

@@ -22,6 +22,15 @@ final class RequestGenerator {
         quantityStep = chooseValue(10L, 10L, MatchingFixture.MAX_QUANTITY / 10);
     }
 
+    long getMiddlePrice() {
+        return 11 * priceStep;
+    }
+
+    /** Returns the notional of about 100 orders, in whole currency units. */
+    long getDailyNotional() {
+        return 1 + priceStep / 100_000_000 * quantityStep * 3000;
+    }
+
     TestPolicy generatePolicy() {
         SelfTradePolicy selfTradePolicy = SelfTradePolicy.get((short) random.nextInt(4));
         return new TestPolicy(

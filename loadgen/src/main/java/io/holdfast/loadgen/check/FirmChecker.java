@@ -11,7 +11,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Checks the kill switch and the limit on open notional against the reports of all sessions of one firm. */
+/** Checks the kill switch and the limits on notional against the reports of all sessions of one firm. */
 final class FirmChecker {
     private record NotionalChange(long execId, long amount) {}
 
@@ -43,6 +43,32 @@ final class FirmChecker {
                         () -> "17=%d raises the open notional of %s to %d, limit %d"
                                 .formatted(change.execId, firm, currencyUnits, limit));
             }
+        }
+        return findings;
+    }
+
+    /** Takes a run within one trading day. A sell's fill in an auction may pass the limit, so it does not count. */
+    Findings checkExecutedNotional(long limit, List<InstrumentDefinition> instruments, boolean mayHaveAuctions) {
+        Long2LongHashMap notionalsByFill = new Long2LongHashMap(0);
+        sessions.forEach(session -> session.forEachExecutionReport(report -> {
+            boolean isBuy = report.getSide() == Codes.BUY;
+            long fillKey = isBuy ? report.getTradeId() : -report.getTradeId();
+            if (report.getExecType() == Codes.TRADE_CANCEL) {
+                notionalsByFill.remove(fillKey);
+            } else if (report.getExecType() == Codes.TRADE && (isBuy || !mayHaveAuctions || !report.isAuctionFill())) {
+                notionalsByFill.put(
+                        fillKey,
+                        report.getPriceTicks()
+                                * instruments.get(report.getSymbol()).tickSize()
+                                * report.getLastQuantity());
+            }
+        }));
+        long currencyUnits = Math.ceilDiv(
+                notionalsByFill.values().stream().mapToLong(Long::longValue).sum(), Messages.PRICE_SCALE);
+        if (currencyUnits > limit) {
+            findings.addViolation(
+                    ViolationKind.FIRM_LIMIT_EXCEEDED,
+                    () -> "%s has executed %d, limit %d".formatted(firm, currencyUnits, limit));
         }
         return findings;
     }

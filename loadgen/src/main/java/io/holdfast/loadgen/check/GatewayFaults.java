@@ -14,6 +14,8 @@ public interface GatewayFaults {
 
     /** Both limits are inclusive. */
     record Interval(long startNs, long endNs) {
+        public static final Interval ALWAYS = new Interval(Long.MIN_VALUE, Long.MAX_VALUE);
+
         public boolean overlaps(Interval other) {
             return startNs <= other.endNs && other.startNs <= endNs;
         }

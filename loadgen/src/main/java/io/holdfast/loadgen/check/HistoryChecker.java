@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.feed.FeedRecording;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
@@ -92,8 +93,8 @@ public final class HistoryChecker {
     private void checkControls(List<CheckedSession> trading, boolean allSessionsRecorded, Findings findings) {
         VenueRules rules = options.rules();
         if (allSessionsRecorded) {
-            findings.addAll(PriceBandChecker.checkTrades(
-                    trading, rules.instruments(), options.events().mayHaveAuctions(), getCutoffEpochNs()));
+            findings.addAll(
+                    PriceBandChecker.checkTrades(trading, rules.instruments(), options.events(), getCutoffEpochNs()));
         }
         if (allSessionsRecorded
                 && options.events().mayHaveAuctions()
@@ -112,6 +113,15 @@ public final class HistoryChecker {
                         firm -> new FirmChecker(firm.firm(), trading)
                                 .checkOpenNotional(firm.maxOpenNotional(), rules.instruments()))
                 .forEach(findings::addAll);
+        if (!options.events().mayCloseDay(Interval.ALWAYS)) {
+            rules.controls().firms().stream()
+                    .filter(firm -> firm.maxExecutedNotional() != 0)
+                    .forEach(firm -> findings.addAll(new FirmChecker(firm.firm(), trading)
+                            .checkExecutedNotional(
+                                    firm.maxExecutedNotional(),
+                                    rules.instruments(),
+                                    options.events().mayHaveAuctions())));
+        }
         rules.firmBlocks().forEach(block -> findings.addAll(new FirmChecker(block.firm(), trading).checkBlock(block)));
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.PriceBand;
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ final class PriceBandChecker {
     static Findings checkTrades(
             List<CheckedSession> tradingSessions,
             List<InstrumentDefinition> instruments,
-            boolean mayHaveAuctions,
+            VenueEvents events,
             long cutoffEpochNs) {
         Findings findings = new Findings("all sessions");
         if (instruments.stream().allMatch(instrument -> instrument.band().equals(PriceBand.NONE))) {
@@ -44,7 +45,7 @@ final class PriceBandChecker {
                             .add(new Fill(
                                     session,
                                     session.getEvent(report.getIndex(), new Event()),
-                                    mayHaveAuctions && report.isAuctionFill()));
+                                    events.mayHaveAuctions() && report.isAuctionFill()));
                 }
             });
         }
@@ -55,8 +56,35 @@ final class PriceBandChecker {
             if (basisPoints != 0) {
                 checkSymbol(fills, basisPoints, cutoffEpochNs, findings);
             }
+            // The reports do not show which trade was a day's last.
+            if (symbol != Event.NO_SYMBOL
+                    && instruments.get(symbol).band().staticBasisPoints() != 0
+                    && events.mayHaveAuctions()
+                    && !events.mayCloseDay(Interval.ALWAYS)) {
+                checkStaticBand(fills, instruments.get(symbol), cutoffEpochNs, findings);
+            }
         });
         return findings;
+    }
+
+    private static void checkStaticBand(
+            List<Fill> fills, InstrumentDefinition instrument, long cutoffEpochNs, Findings findings) {
+        fills.sort(Comparator.comparingLong(fill -> fill.report.getExecId()));
+        long referenceTicks = instrument.band().referencePrice() / instrument.tickSize();
+        for (Fill fill : fills) {
+            if (fill.isInAuction) {
+                referenceTicks = fill.report.getPriceTicks();
+            } else if (isOutsideBand(
+                            fill.report.getPriceTicks(),
+                            referenceTicks,
+                            instrument.band().staticBasisPoints())
+                    && fill.session.isOwnReportBefore(fill.report, cutoffEpochNs)) {
+                findings.addViolation(
+                        ViolationKind.PRICE_BAND_EXCEEDED,
+                        fill.report,
+                        "at " + fill.report.getPriceTicks() + " ticks, static reference price " + referenceTicks);
+            }
+        }
     }
 
     /** Of the two fills of a trade, the incoming order's has the lower ExecID. */

@@ -5,6 +5,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.protocol.TradingCalendar;
 import java.time.Instant;
+import java.util.Optional;
 
 /** Compares one session's reports and TradingSessionStatus messages with the calendar. */
 final class TradingHoursChecker {
@@ -54,10 +55,11 @@ final class TradingHoursChecker {
         boolean isWrong = switch (report.getExecType()) {
             case Codes.NEW -> !isOpen;
             // An auction that has begun within the hours may end after them.
-            case Codes.TRADE -> !isOpen && !(mayHaveAuctions && report.isAuctionFill());
+            case Codes.TRADE -> (!isOpen || isCallPhase(timeNs)) && !(mayHaveAuctions && report.isAuctionFill());
             case Codes.REPLACED -> !isOpen && report.getLeavesQuantity() > 0;
             case Codes.REJECTED ->
                 isOpen
+                        && !mayHaveClosedEarly(timeNs)
                         && report.getCode() == Codes.EXCHANGE_CLOSED
                         && !rules.instruments().get(report.getSymbol()).halted();
             default -> false;
@@ -67,7 +69,8 @@ final class TradingHoursChecker {
                     .addViolation(
                             ViolationKind.TRADING_HOURS_IGNORED,
                             report,
-                            "the venue is " + (isOpen ? "open" : "closed") + " at " + Instant.EPOCH.plusNanos(timeNs));
+                            "the venue is " + (isCallPhase(timeNs) ? "in an auction" : isOpen ? "open" : "closed")
+                                    + " at " + Instant.EPOCH.plusNanos(timeNs));
         }
     }
 
@@ -84,6 +87,26 @@ final class TradingHoursChecker {
                             status,
                             isTrue ? "the session is not configured for it" : "the calendar has no such phase");
         }
+    }
+
+    /** A closing auction's end closes the venue, so none of its time is continuous. */
+    private boolean isCallPhase(long epochNs) {
+        return findAuction(epochNs)
+                .filter(auction -> epochNs < auction.earliestEndNs() || mayHaveClosedEarly(epochNs))
+                .isPresent();
+    }
+
+    private boolean mayHaveClosedEarly(long epochNs) {
+        return findAuction(epochNs)
+                .filter(auction -> epochNs >= auction.earliestEndNs()
+                        && auction.endNs() == findPhase(epochNs).endNs())
+                .isPresent();
+    }
+
+    private Optional<TradingCalendar.AuctionWindow> findAuction(long epochNs) {
+        return calendar.auctions().isEmpty()
+                ? Optional.empty()
+                : calendar.findAuction(epochNs).filter(auction -> auction.startNs() <= epochNs);
     }
 
     private boolean isConfigured() {
