@@ -74,6 +74,7 @@
       <field name="MinQty" required="N"/>
       <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
+      <field name="ExpireDate" required="N"/>
       <field name="Account" required="N"/>
       <field name="HandlInst" required="N"/>
       <field name="SecondaryClOrdID" required="N"/>
@@ -112,6 +113,7 @@
       <field name="ExecInst" required="N"/>
       <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
+      <field name="ExpireDate" required="N"/>
       <field name="Account" required="N"/>
       <field name="HandlInst" required="N"/>
       <field name="SecondaryClOrdID" required="N"/>
@@ -179,6 +181,7 @@
       <field name="MinQty" required="N"/>
       <field name="MaxFloor" required="N"/>
       <field name="TimeInForce" required="N"/>
+      <field name="ExpireDate" required="N"/>
       <field name="LastPx" required="N"/>
       <field name="LastQty" required="N"/>
       <field name="SecondaryExecID" required="N"/>
@@ -409,6 +412,7 @@
     <field number="380" name="BusinessRejectReason" type="INT"/>
     <field number="393" name="TotNoRelatedSym" type="INT"/>
     <field number="427" name="GTBookingInst" type="INT"/>
+    <field number="432" name="ExpireDate" type="LOCALMKTDATE"/>
     <field number="434" name="CxlRejResponseTo" type="CHAR"/>
     <field number="447" name="PartyIDSource" type="CHAR"/>
     <field number="448" name="PartyID" type="STRING"/>

@@ -132,6 +132,7 @@
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
       <validValue name="FIRM_EXECUTED_LIMIT" sinceVersion="5">61</validValue>
+      <validValue name="EXPIRE_DATE_PASSED" sinceVersion="5">64</validValue>
       <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
       <validValue name="QUARANTINED" sinceVersion="5">80</validValue>

@@ -29,9 +29,9 @@ public final class DayCloser {
     private final ActiveVersion version;
     private final CloseAction closeAction;
 
-    /** Ends the day that was to end at {@code closeTimeNs}, in the entry with {@code timestampNs}. */
+    /** Ends the day that was to end at {@code closeTimeNs}, in the entry with {@code timestampNs}. After missed closes, {@code lastEndedEpochDay} is the date of the last one. */
     interface CloseAction {
-        void closeDay(long closeTimeNs, long timestampNs);
+        void closeDay(long closeTimeNs, long timestampNs, int lastEndedEpochDay);
     }
 
     DayCloser(VenueState venue, ActiveVersion version, CloseAction closeAction) {
@@ -107,6 +107,7 @@ public final class DayCloser {
     boolean closeDay(long scheduledTimeNs, long timestampNs) {
         // Of several missed closes, the first one dates the day.
         long closeTimeNs = Math.min(getNextCloseTimeNs(), scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
+        int tradeEpochDay = getTradeEpochDay(timestampNs);
         if (scheduledTimeNs == 0) {
             startDay(timestampNs);
         } else if (scheduledTimeNs > getLastCloseTimeNs()) {
@@ -116,7 +117,7 @@ public final class DayCloser {
             return false;
         }
         venue.setKeptDayStartNs(timestampNs);
-        closeAction.closeDay(closeTimeNs, timestampNs);
+        closeAction.closeDay(closeTimeNs, timestampNs, Math.max(tradeEpochDay, getTradeEpochDay(timestampNs) - 1));
         return true;
     }
 

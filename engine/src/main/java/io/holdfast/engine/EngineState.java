@@ -174,13 +174,13 @@ final class EngineState {
         return matching.getLastTradeId();
     }
 
-    private void closeDay(long closeTimeNs, long timestampNs) {
+    private void closeDay(long closeTimeNs, long timestampNs, int lastEndedEpochDay) {
         tradeIndex.closeDay();
         closedDays.closeDay(closeTimeNs, timestampNs);
         purger.stopPurge();
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
         venue.setCloseExecId(matching.getLastExecId());
-        matching.closeDay();
+        matching.closeDay(lastEndedEpochDay);
         heldRequests.onDayClosed();
         numbering.scheduleResets();
     }

@@ -35,6 +35,9 @@ public interface BookListener {
 
     void onOrderReduced(long orderId, int remainingQuantity);
 
+    /** Follows each {@link #onOrderAdded} of a good-till-date order, which is good-till-cancel there. */
+    void onExpireDateSet(long orderId, int expireEpochDay);
+
     void onOrderExecuted(long orderId, long tradeId, long price, int quantity);
 
     /** Changes no book. */
@@ -53,7 +56,7 @@ public interface BookListener {
     void onOrdersCancelled(int sessionId, int instrumentId, boolean isBuy, boolean includesGoodTillCancel);
 
     /** Expires all orders that are not good till cancel. */
-    void onDayClosed();
+    void onDayClosed(int lastExpiredEpochDay);
 
     /** {@code allocatedMessageCount} counts the feed session's messages so far, and the last one of each visible order. */
     void onBatchEnded(long allocatedMessageCount);

@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportKind;
+import io.holdfast.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
 
 /**
@@ -38,7 +39,10 @@ final class ExpiryMatcher {
                 } else {
                     removeOrderIfFinished();
                 }
-                isOfPreviousDate = !hasLostRecord && SealedDay.isExpiry(message, 0) && report.orderId() < firstOrderId;
+                isOfPreviousDate = !hasLostRecord
+                        && SealedDay.isExpiry(message, 0)
+                        && report.orderId() < firstOrderId
+                        && report.timeInForce() != TimeInForce.GOOD_TILL_CANCEL;
             }
             handler.onItem(message, isOfDay && !isOfPreviousDate);
         };

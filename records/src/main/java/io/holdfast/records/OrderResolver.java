@@ -3,6 +3,7 @@ package io.holdfast.records;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * ClOrdID, which leads to that order until the first close after its end.
  */
 final class OrderResolver {
-    /** The OrdStatus of a filled, cancelled or refused order. */
-    private static final String FINAL_STATUSES = "248";
+    /** The OrdStatus of a filled, cancelled, refused or expired order. */
+    private static final String FINAL_STATUSES = "248C";
 
     private static final byte STATUS_EXPIRED = 'C';
 
@@ -65,7 +66,7 @@ final class OrderResolver {
         }
         if (record.isReport() && releaseTimesNs.containsKey(order)) {
             byte ordStatus = record.wrapReport().ordStatus();
-            if (ordStatus == STATUS_EXPIRED) {
+            if (ordStatus == STATUS_EXPIRED && record.wrapReport().timeInForce() != TimeInForce.GOOD_TILL_CANCEL) {
                 releaseTimesNs.put(order, Long.MIN_VALUE);
             } else if (FINAL_STATUSES.indexOf(ordStatus) >= 0) {
                 releaseTimesNs.merge(order, findNextCloseNs(timeNs), Math::min);

@@ -1,6 +1,7 @@
 package io.holdfast.records;
 
 import io.holdfast.control.Output.Row;
+import io.holdfast.fix.venue.ExpireDates;
 import io.holdfast.fix.venue.RefusedTerms;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.Reason;
@@ -22,7 +23,7 @@ final class TermColumns {
 
     static Row addTerms(Row row, ReportDecoder report) {
         row.addValue(ORDER_TYPE, ReportRows.formatEnum(report.orderType()))
-                .addValue(TIME_IN_FORCE, hasTimeInForce(report) ? ReportRows.formatEnum(report.timeInForce()) : null)
+                .addValue(TIME_IN_FORCE, hasTimeInForce(report) ? formatTimeInForce(report) : null)
                 .addValue(PRICE, new Price(report.price()))
                 .addValue(ORDER_QUANTITY, report.orderQuantity());
         boolean hasTerms = report.requestType() == RequestType.NEW_ORDER || report.requestType() == RequestType.REPLACE;
@@ -57,5 +58,11 @@ final class TermColumns {
         if (terms.orderQty() != null || report.orderQuantity() == 0) {
             row.addValue(ORDER_QUANTITY, terms.orderQty() == null ? null : new BigDecimal(terms.orderQty()));
         }
+    }
+
+    private static String formatTimeInForce(ReportDecoder report) {
+        return ExpireDates.findExpireDate(report) == null
+                ? ReportRows.formatEnum(report.timeInForce())
+                : "good_till_date";
     }
 }

@@ -16,7 +16,9 @@ final class MarketSchedule implements MarketFeature {
             MifidFeature::new,
             TradeCancelFeature::new,
             SupervisionFeature::new,
-MarketSchedule::drawAuctionFeature, OrderTermsFeature::new, DailyLimitFeature::new);
+            MarketSchedule::drawAuctionFeature,
+            OrderTermsFeature::new,
+            DailyLimitFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 

@@ -6,7 +6,9 @@ import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.MarketClient;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.OrderSelection;
+import io.holdfast.fix.venue.ExpireDates;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import java.time.LocalDate;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,6 +73,7 @@ public final class OrdersCommand {
             report.skipOrigClOrdId();
             String symbol = report.symbol();
             String account = report.account();
+            LocalDate expireDate = ExpireDates.findExpireDate(report);
             return new Row()
                     .addValue("order_id", Long.toString(report.orderId()))
                     .addValue("firm", order.session().firm())
@@ -82,7 +85,11 @@ public final class OrdersCommand {
                     .addValue("quantity", report.orderQuantity())
                     .addValue("filled_quantity", report.cumulativeQuantity())
                     .addValue("open_quantity", report.leavesQuantity())
-                    .addValue("time_in_force", report.timeInForce().name().toLowerCase(Locale.ROOT))
+                    .addValue(
+                            "time_in_force",
+                            expireDate == null
+                                    ? report.timeInForce().name().toLowerCase(Locale.ROOT)
+                                    : "good_till_date " + expireDate)
                     .addValue("account", account.isEmpty() ? null : account);
         }
 

@@ -244,10 +244,14 @@ public final class Auctions {
 
     private void publishInstrument(@Nullable Instrument previous, Instrument current) {
         // An auction that is resumed outside the trading hours waits for the open.
-if (previous != null && previous.halted() && !current.halted() && current.isInAuction() && table.getEndTimeNs(current.index()) < state.hours.getNextOpenNs()) {
- table.setAuction(current.index(), table.getKind(current.index()), state.hours.getNextOpenNs());
-}
-// An uncross that does not continue at once must search its price again.
+        if (previous != null
+                && previous.halted()
+                && !current.halted()
+                && current.isInAuction()
+                && table.getEndTimeNs(current.index()) < state.hours.getNextOpenNs()) {
+            table.setAuction(current.index(), table.getKind(current.index()), state.hours.getNextOpenNs());
+        }
+        // An uncross that does not continue at once must search its price again.
         if (table.getPrice(current.index()) != 0
                 && (current.halted() || table.getEndTimeNs(current.index()) != AuctionTimes.IMMEDIATELY)) {
             table.setPrice(current.index(), 0);

@@ -476,15 +476,15 @@ public final class MatchingEngine {
         }
     }
 
-    /** Expires the day orders and releases every ClOrdID except those of open GTC orders. */
-    public void closeDay() {
+    /** Expires the day orders and those good till {@code lastEndedEpochDay} or earlier. Releases every ClOrdID except those of open GTC and GTD orders. */
+    public void closeDay(int lastEndedEpochDay) {
         long previousBarrier = state.counters.getEndOfDayBarrier();
         state.counters.startNextDay();
         state.history.closeDay(state.policies.getSessionCount());
         state.instruments.closeDay();
         auctions.closeDay();
         tradeCanceller.closeDay();
-        state.bookEvents.onDayClosed();
+        state.bookEvents.onDayClosed(state.barriers.expireDatesUpTo(lastEndedEpochDay, sweeps.hasWork()));
         state.heldCancelTargets.dropIndexes();
         state.depthIndex.dropAllDepths();
         for (int sessionId = 0; state.policies.isDefined(sessionId); sessionId++) {
@@ -497,6 +497,11 @@ public final class MatchingEngine {
             }
         }
         reclaimer.startReclaiming();
+    }
+
+    /** Closes the current trading date. */
+    public void closeDay() {
+        closeDay(state.hours.getTradeEpochDay());
     }
 
     public boolean hasBackgroundWork() {

@@ -21,6 +21,9 @@ final class TermsValidator {
     }
 
     Reason validateNewOrder(Request request, ExtendedTerms terms, Instrument instrument) {
+        if (terms.expireEpochDay() != 0 && terms.expireEpochDay() < state.hours.getTradeEpochDay()) {
+            return Reason.EXPIRE_DATE_PASSED;
+        }
         if (terms.maxFloor() % instrument.lotSize() != 0) {
             return Reason.INVALID_MAX_FLOOR;
         }
@@ -34,7 +37,9 @@ final class TermsValidator {
         boolean keepsMaxFloor = requested.maxFloor() == 0
                 || requested.maxFloor() == current.maxFloor()
                 || (current.maxFloor() == 0 && requested.maxFloor() >= request.quantity);
-        if (!keepsMaxFloor || (requested.isPostOnly() && !current.isPostOnly())) {
+        boolean keepsExpireDate = requested.expireEpochDay() == current.expireEpochDay()
+                || (requested.expireEpochDay() == 0 && request.keepsTimeInForce);
+        if (!keepsMaxFloor || !keepsExpireDate || (requested.isPostOnly() && !current.isPostOnly())) {
             return Reason.ORDER_TERMS_MISMATCH;
         }
         return request.quantity <= orders.getFilledQuantity(order)

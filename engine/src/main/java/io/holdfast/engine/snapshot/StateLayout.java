@@ -103,7 +103,7 @@ public final class StateLayout {
                 history.resident-reports.free-nodes history.resident-reports.lists history.resident-reports.nodes
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "commit-delays venue.close-exec-id");
-        addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers");
+        addRegions(new Region(1, ClusterVersion.V5), "budget.suspension-barriers matching.barriers.expiredDay");
     }
 
     private StateLayout(StateLayout source) {

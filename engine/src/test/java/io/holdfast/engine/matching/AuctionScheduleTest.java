@@ -97,23 +97,23 @@ class AuctionScheduleTest {
     }
 
     @Test
-void auctionThatIsResumedWhileTheVenueIsClosedJoinsTheNextOpeningAuction() {
- int weekSeconds = 7 * TradingCalendar.SECONDS_PER_DAY;
- advanceToSecond(90);
- fixture.submitRequests(createBuy(0, "b", 5, 12), createSell(1, "s", 5, 12));
- fixture.setPhase(InstrumentPhase.HALTED);
- advanceToSecond(200);
+    void auctionThatIsResumedWhileTheVenueIsClosedJoinsTheNextOpeningAuction() {
+        int weekSeconds = 7 * TradingCalendar.SECONDS_PER_DAY;
+        advanceToSecond(90);
+        fixture.submitRequests(createBuy(0, "b", 5, 12), createSell(1, "s", 5, 12));
+        fixture.setPhase(InstrumentPhase.HALTED);
+        advanceToSecond(200);
 
- fixture.setPhase(InstrumentPhase.CONTINUOUS);
+        fixture.setPhase(InstrumentPhase.CONTINUOUS);
 
- assertReports(fixture.applyUncross());
- advanceToSecond(weekSeconds + 10);
- assertReports(fixture.applyUncross());
- advanceToSecond(weekSeconds + 20);
- assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
-}
+        assertReports(fixture.applyUncross());
+        advanceToSecond(weekSeconds + 10);
+        assertReports(fixture.applyUncross());
+        advanceToSecond(weekSeconds + 20);
+        assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
+    }
 
-private List<InstrumentPhase> listPhases() {
+    private List<InstrumentPhase> listPhases() {
         return IntStream.rangeClosed(1, 3)
                 .mapToObj(fixture.engine.getAuctions()::getPhase)
                 .toList();

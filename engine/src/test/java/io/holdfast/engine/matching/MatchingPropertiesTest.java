@@ -59,7 +59,7 @@ class MatchingPropertiesTest {
     void orderTermsAgreeWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
         compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateRequest);
         compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateDeepBookRequest);
-}
+    }
 
     @Property(seed = "453", tries = 150, shrinking = ShrinkingMode.OFF)
     void staticBandAndDailyLimitAgreeWithReferenceModel(
@@ -80,7 +80,8 @@ class MatchingPropertiesTest {
         Random random = new Random(seed);
         RequestGenerator generator = new RequestGenerator(random);
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
-        comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS || (activationStep == VERSION_5_WITH_CONTROLS && seed % 2 == 0);
+        comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS
+                || (activationStep == VERSION_5_WITH_CONTROLS && seed % 2 == 0);
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();
@@ -101,7 +102,9 @@ class MatchingPropertiesTest {
                     && random.nextInt(10) == 0) {
                 comparison.toggleAuction();
             }
-            if (activationStep <= VERSION_5_WITH_AUCTIONS && activationStep != VERSION_5_WITH_CONTROLS && random.nextInt(40) == 0) {
+            if (activationStep <= VERSION_5_WITH_AUCTIONS
+                    && activationStep != VERSION_5_WITH_CONTROLS
+                    && random.nextInt(40) == 0) {
                 comparison.toggleAuction();
             }
             if (activationStep <= VERSION_5_FROM_START && random.nextInt(30) == 0) {

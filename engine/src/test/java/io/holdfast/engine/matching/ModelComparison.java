@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -139,7 +140,7 @@ final class ModelComparison {
 
     void closeDay() {
         finishBackgroundWork();
-        fixture.engine.closeDay();
+        fixture.engine.closeDay((int) model.tradeDate.toEpochDay());
         model.closeDay();
     }
 
@@ -173,6 +174,7 @@ final class ModelComparison {
         }
         if (usesOrderTerms && request.attributes.isEmpty()) {
             addOrderTerms(request);
+            fixture.engine.getControls().setTradeEpochDay((int) model.tradeDate.toEpochDay());
         }
         addActualReports(fixture.submitRequests(request));
         model.applyRequest(request, fixture.inboundSeqNum);
@@ -245,6 +247,10 @@ final class ModelComparison {
                 || request.quantity > Integer.MAX_VALUE
                 || (!isNew && request.type != RequestType.REPLACE)) {
             return;
+        }
+        if (request.timeInForce == TimeInForce.GOOD_TILL_CANCEL && random.nextBoolean()) {
+            request.withExpireDate(Integer.parseInt(
+                    model.tradeDate.plusDays(random.nextInt(-1, 3)).format(DateTimeFormatter.BASIC_ISO_DATE)));
         }
         if (request.timeInForce == TimeInForce.IMMEDIATE_OR_CANCEL || request.timeInForce == TimeInForce.FILL_OR_KILL) {
             if (isNew && random.nextBoolean()) {

@@ -11,6 +11,8 @@ import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.math.BigInteger;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ final class ReferenceModel {
     final Set<String> haltedSymbols = new HashSet<>();
     final Set<String> auctionSymbols = new HashSet<>();
     final ReferenceControls controls = new ReferenceControls();
+    LocalDate tradeDate = LocalDate.of(2030, 1, 30);
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
     boolean isVersion4;
@@ -169,6 +172,8 @@ final class ReferenceModel {
         controls.setStaticReferencePrice("AAA", getReferencePrice("AAA"));
         cancelOrders(ReferenceModel::isDayOrder, Reason.END_OF_DAY);
         ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
+        cancelOrders(order -> hasPassed(order.entry.expireDate, tradeDate.plusDays(1)), Reason.END_OF_DAY);
+        tradeDate = tradeDate.plusDays(1);
     }
 
     void uncrossBook(String symbol) {
@@ -353,7 +358,9 @@ final class ReferenceModel {
         if (taker.isOpen() && minQuantity != 0) {
             killUnlessFillable(taker, minQuantity);
         }
-        while (taker.isOpen() && !auctionSymbols.contains(taker.entry.symbol) && !listReachableMakers(taker).isEmpty()) {
+        while (taker.isOpen()
+                && !auctionSymbols.contains(taker.entry.symbol)
+                && !listReachableMakers(taker).isEmpty()) {
             matchPair(taker, listReachableMakers(taker).getFirst());
         }
         if (taker.isOpen() && canRest(taker.entry)) {
@@ -444,10 +451,16 @@ final class ReferenceModel {
     }
 
     private List<Order> listReachableMakers(Order taker) {
-return listMakers(taker.entry, taker.price).stream().filter(maker -> !isConfinedToStaticBand(taker) || !(taker.isBuy() ? controls.isAboveStaticBand(maker.entry.symbol, maker.price) : controls.isBelowStaticBand(maker.entry.symbol, maker.price))).toList();
-}
+        return listMakers(taker.entry, taker.price).stream()
+                .filter(maker -> !isConfinedToStaticBand(taker)
+                        || !(taker.isBuy()
+                                ? controls.isAboveStaticBand(maker.entry.symbol, maker.price)
+                                : controls.isBelowStaticBand(maker.entry.symbol, maker.price)))
+                .toList();
+    }
 
-private static boolean isConfinedToStaticBand(Order taker) { return taker.entry.timeInForce == TimeInForce.FILL_OR_KILL || taker.entry.minQuantity != 0;
+    private static boolean isConfinedToStaticBand(Order taker) {
+        return taker.entry.timeInForce == TimeInForce.FILL_OR_KILL || taker.entry.minQuantity != 0;
     }
 
     private long getReferencePrice(String symbol) {
@@ -572,8 +585,14 @@ private static boolean isConfinedToStaticBand(Order taker) { return taker.entry.
                                 && getOpenOrders(request.sessionId).size() >= policy.maxOpenOrders()),
                 Map.entry(Reason.FIRM_EXECUTED_LIMIT, hasTerms && exceedsDailyLimit(request, isNew ? null : target)),
                 Map.entry(
+                        Reason.EXPIRE_DATE_PASSED,
+                        request.type == RequestType.NEW_ORDER && hasPassed(request.expireDate, tradeDate)),
+                Map.entry(
                         Reason.ORDER_TERMS_MISMATCH,
-                        (request.isPostOnly && !entry.isPostOnly)
+                        (request.expireDate != entry.expireDate
+                                        && request.type == RequestType.REPLACE
+                                        && request.timeInForce != TimeInForce.UNCHANGED)
+                                || (request.isPostOnly && !entry.isPostOnly)
                                 || (request.maxFloor != 0 && request.maxFloor != entry.maxFloor && !hidesNothing)),
                 Map.entry(
                         Reason.INVALID_MAX_FLOOR,
@@ -703,5 +722,11 @@ private static boolean isConfinedToStaticBand(Order taker) { return taker.entry.
 
     private static BigInteger multiplyExactly(long first, long second) {
         return BigInteger.valueOf(first).multiply(BigInteger.valueOf(second));
+    }
+
+    private static boolean hasPassed(int expireDate, LocalDate date) {
+        return expireDate != 0
+                && LocalDate.parse(Integer.toString(expireDate), DateTimeFormatter.BASIC_ISO_DATE)
+                        .isBefore(date);
     }
 }

@@ -29,6 +29,8 @@ public final class TestRequest {
     boolean isPostOnly;
     long minQuantity;
     long maxFloor;
+    /** As YYYYMMDD. */
+    int expireDate;
     /** OrderID(37) as {@link MatchingFixture} numbers the orders, or 0. */
     long orderNumber;
 
@@ -96,6 +98,11 @@ public final class TestRequest {
     TestRequest withAccount(String account) {
         this.account = account;
         return this;
+    }
+
+    TestRequest withExpireDate(int expireDate) {
+        this.expireDate = expireDate;
+        return withTimeInForce(TimeInForce.GOOD_TILL_CANCEL);
     }
 
     TestRequest withPostOnly() {
@@ -168,11 +175,15 @@ public final class TestRequest {
     private String encodeTerms() {
         String terms = encodeTerm(TermTags.EXEC_INST, isPostOnly ? TermTags.POST_ONLY : 0)
                 + encodeTerm(TermTags.MIN_QTY, minQuantity)
-                + encodeTerm(TermTags.MAX_FLOOR, maxFloor);
+                + encodeTerm(TermTags.MAX_FLOOR, maxFloor)
+                + encodeTerm(TermTags.EXPIRE_DATE, expireDate);
         return terms.isEmpty() ? "" : "\0\0\0" + terms;
     }
 
     private static String encodeTerm(int tag, long value) {
-        return value == 0 ? "" : (char) tag + "\0" + (char) Long.toString(value).length() + value;
+        return value == 0
+                ? ""
+                : "" + (char) (tag & 0xFF) + (char) (tag >> Byte.SIZE)
+                        + (char) Long.toString(value).length() + value;
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.fix.venue;
 
+import io.holdfast.protocol.TermTags;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.protocol.TradeFields;
@@ -35,7 +36,7 @@ final class ExecutionReportWriter {
 
     private ExecutionReportWriter() {}
 
-    static void writeReport(FixWriter writer, ReportDecoder report, OrderFields fields, FixVersion version) {
+    static void writeReport(FixWriter writer, ReportDecoder report, OrderFields fields, StoredAttributes attributes, FixVersion version) {
         char execType = (char) report.execType();
         char ordStatus = getOrdStatus(report.ordStatus(), REJECTED);
         fields.writeIds(writer, report.orderId());
@@ -43,7 +44,7 @@ final class ExecutionReportWriter {
         writer.putLong(Tags.EXEC_ID, report.execId());
         writeState(writer, execType, ordStatus, version);
         fields.writeInstrument(writer, report.side(), version);
-        writeTerms(writer, report, version);
+        writeTerms(writer, report, attributes, version);
         if (execType == TRADE || execType == TRADE_CANCEL) {
             writeFill(writer, report, version);
         }
@@ -147,14 +148,17 @@ final class ExecutionReportWriter {
         };
     }
 
-    private static void writeTerms(FixWriter writer, ReportDecoder report, FixVersion version) {
-        OrderType orderType = report.orderType();
+    private static void writeTerms(FixWriter writer, ReportDecoder report, StoredAttributes attributes, FixVersion version) { OrderType orderType = report.orderType();
         if (orderType == OrderType.NONE) {
             return;
         }
         writer.putChar(Tags.ORD_TYPE, FieldValues.encodeOrderType(orderType));
         if (report.price() != 0) {
             writer.putPrice(Tags.PRICE, report.price());
+        }
+        if (report.timeInForce() == TimeInForce.GOOD_TILL_CANCEL && attributes.moveToEntry(TermTags.EXPIRE_DATE)) {
+            writer.putChar(Tags.TIME_IN_FORCE, FieldValues.GOOD_TILL_DATE);
+            return;
         }
         // A drop copy may speak FIX 4.2, which lacks that value.
         if (version != FixVersion.FIX_4_2 || report.timeInForce() != TimeInForce.AT_THE_CLOSE) {

@@ -18,6 +18,9 @@ final class FieldValues {
 
     static final char SCOPE_ALL = '7';
 
+    /** The engine knows such an order as good-till-cancel with an ExpireDate. */
+    static final char GOOD_TILL_DATE = '6';
+
     private FieldValues() {}
 
     static boolean isDefinedSide(int side, FixVersion version) {
@@ -47,7 +50,7 @@ final class FieldValues {
     static @Nullable TimeInForce parseTimeInForce(char value) {
         return switch (value) {
             case 0, '0' -> TimeInForce.DAY;
-            case '1' -> TimeInForce.GOOD_TILL_CANCEL;
+            case '1', GOOD_TILL_DATE -> TimeInForce.GOOD_TILL_CANCEL;
             case '2' -> TimeInForce.AT_THE_OPENING;
             case '7' -> TimeInForce.AT_THE_CLOSE;
             case '3' -> TimeInForce.IMMEDIATE_OR_CANCEL;

@@ -15,12 +15,14 @@ final class OrderTerms {
     private int execInst;
     private int minQuantity;
     private int maxFloor;
+    private int expireDate;
 
     /** {@code isSupported} is false for a request that has no terms, and before cluster version 5. */
     void readTerms(FixMessage message, boolean isSupported) {
         execInst = 0;
         minQuantity = 0;
         maxFloor = 0;
+        expireDate = isSupported && message.hasField(TermTags.EXPIRE_DATE) ? parseExpireDate(message) : 0;
         if (isSupported
                 && (message.hasField(Tags.EXEC_INST)
                         || message.hasField(Tags.MIN_QTY)
@@ -41,12 +43,14 @@ final class OrderTerms {
         attributes.addTerm(Tags.EXEC_INST, execInst);
         attributes.addTerm(Tags.MIN_QTY, minQuantity);
         attributes.addTerm(Tags.MAX_FLOOR, maxFloor);
+        attributes.addTerm(TermTags.EXPIRE_DATE, expireDate);
     }
 
     private int getValue(int tag) {
         return switch (tag) {
             case Tags.MIN_QTY -> minQuantity;
             case Tags.MAX_FLOOR -> maxFloor;
+            case TermTags.EXPIRE_DATE -> expireDate;
             default -> 0;
         };
     }
@@ -77,5 +81,14 @@ final class OrderTerms {
             }
         }
         return false;
+    }
+
+    /** A replace may leave out TimeInForce. */
+    private static int parseExpireDate(FixMessage message) {
+        boolean isGoodTillDate = message.hasField(Tags.TIME_IN_FORCE)
+                ? message.getChar(Tags.TIME_IN_FORCE) == FieldValues.GOOD_TILL_DATE
+                : message.getMsgType() == MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
+        long date = message.getLong(TermTags.EXPIRE_DATE);
+        return isGoodTillDate && TermTags.toEpochDay(date) != 0 ? (int) date : 0;
     }
 }

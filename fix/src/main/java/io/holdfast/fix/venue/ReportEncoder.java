@@ -122,7 +122,7 @@ public final class ReportEncoder {
             writeCancelReject(writer, version);
             regulatoryFields.writeSecondaryClOrdId(writer, version);
         } else if (kind != ReportKind.MASS_CANCEL) {
-            ExecutionReportWriter.writeReport(writer, report, fields, version);
+            ExecutionReportWriter.writeReport(writer, report, fields, attributes, version);
             regulatoryFields.writeExecutionReportFields(writer, version);
         } else if (version == FixVersion.FIX_4_2) {
             ExecutionReportWriter.writeFix42MassCancelReport(writer, report, fields);

@@ -127,6 +127,7 @@ final class ReportTexts {
             case UNFILLED_IN_PRICE_BAND -> "Remainder cannot be filled within the price band";
             case QUARANTINED -> "The venue failed on this request and has refused it";
             case FIRM_BLOCKED -> "The firm is blocked by the venue operator";
+            case EXPIRE_DATE_PASSED -> "ExpireDate(432) is before the trading date";
             case FIRM_EXECUTED_LIMIT -> "Executed notional could exceed the firm's daily limit";
             case FIRM_NOTIONAL_LIMIT -> "Open notional would exceed the firm's limit";
             case REGULATORY_FIELDS_LIMIT -> "Regulatory fields exceed the limit of 1024 bytes, or 252 each";

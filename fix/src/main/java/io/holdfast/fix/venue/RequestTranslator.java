@@ -11,6 +11,7 @@ import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.RegulatoryTags;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
@@ -195,7 +196,10 @@ public final class RequestTranslator {
         TimeInForce timeInForce = isReplace && !message.hasField(Tags.TIME_IN_FORCE)
                 ? TimeInForce.UNCHANGED
                 : FieldValues.parseTimeInForce(message.getChar(Tags.TIME_IN_FORCE));
+        boolean lacksExpireDate = message.getChar(Tags.TIME_IN_FORCE) == FieldValues.GOOD_TILL_DATE
+                && !terms.hasTerm(TermTags.EXPIRE_DATE);
         if (timeInForce == null
+                || lacksExpireDate
                 || (timeInForce.value() > TimeInForce.UNCHANGED.value()
                         && clusterVersion.getAsInt() < ClusterVersion.V5)) {
             // The order type stays NONE, so the reject echoes no terms instead of a TimeInForce that was not sent.

@@ -552,10 +552,11 @@ public final class OrderTracker {
         state.leavesQuantity = report.leavesQuantity();
         state.ordStatus = report.ordStatus();
         state.survivesClose = report.timeInForceRaw() == TimeInForce.GOOD_TILL_CANCEL.value();
-        // An expiry is reported after the close of its day.
-        state.finishTimeNs = report.ordStatus() == STATUS_EXPIRED || precedesClose.test(report.execId())
-                ? 0
-                : shiftReportTime.applyAsLong(report.transactTimeNs());
+        // A day order's expiry is reported after the close of its day. A good-till-date order ends on the next day.
+        state.finishTimeNs =
+                (report.ordStatus() == STATUS_EXPIRED && !state.survivesClose) || precedesClose.test(report.execId())
+                        ? 0
+                        : shiftReportTime.applyAsLong(report.transactTimeNs());
     }
 
     /** Consumes the report's next text field, a ClOrdID, and returns its key. */

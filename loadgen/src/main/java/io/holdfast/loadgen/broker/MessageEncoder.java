@@ -11,6 +11,7 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.sbe.FixVersion;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
@@ -171,7 +172,13 @@ final class MessageEncoder {
         if (request.getOrdType() == Codes.LIMIT) {
             writer.putPrice(Tags.PRICE, request.getPriceTicks() * tickSizes[request.getSymbol()]);
         }
-        writer.putChar(Tags.TIME_IN_FORCE, (char) request.getTimeInForce());
+        // The replace of a good-till-date order leaves out both fields.
+        if (request.getTimeInForce() != Codes.GOOD_TILL_DATE || request.getExpireDate() != 0) {
+            writer.putChar(Tags.TIME_IN_FORCE, (char) request.getTimeInForce());
+        }
+        if (request.getExpireDate() != 0) {
+            writer.putLong(TermTags.EXPIRE_DATE, request.getExpireDate());
+        }
         if (request.isPostOnly()) {
             writer.putChar(Tags.EXEC_INST, EXEC_INST_POST_ONLY);
         }

@@ -78,7 +78,7 @@ final class CancelChecker {
 
         boolean isExpiry = report.getExecType() == Codes.EXPIRED;
         boolean hasCause = isExpiry
-                ? venueEvents.mayCloseDay(lifetime) && order.timeInForce == Codes.DAY
+                ? venueEvents.mayCloseDay(lifetime) && order.mayExpire()
                 : venueEvents.mayCancelOrders(profile.firm(), lifetime)
                         || hasMassCancelBetween(order, report)
                         || (isCancelledOnDisconnect(order)
@@ -120,6 +120,6 @@ final class CancelChecker {
     }
 
     private boolean isCancelledOnDisconnect(OrderState order) {
-        return profile.cancelOnDisconnect() && order.timeInForce != Codes.GOOD_TILL_CANCEL;
+        return profile.cancelOnDisconnect() && !order.isGoodTillCancelOrDate();
     }
 }

@@ -130,7 +130,7 @@ final class ClOrdIdChains {
         // The reuse had no outcome until its local response, so no earlier reload has shown how the matchers decided.
         int undecidedIndex = Math.max(reuseIndex, records.findLocalResponseIndex(reuseIndex, requestIndex));
         OrderState first = orders[clOrdId];
-        boolean survivesClose = first != null && first.isOpen() && first.timeInForce == Codes.GOOD_TILL_CANCEL;
+        boolean survivesClose = first != null && first.isOpen() && first.isGoodTillCancelOrDate();
         return (reuseIndex != 0
                         && !survivesClose
                         && !mustBeFree(clOrdId)

@@ -2,6 +2,7 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.options.LoadOptions;
 import org.jspecify.annotations.Nullable;
 
 /** An accepted order, as its requests and the reports so far describe it. */
@@ -17,6 +18,7 @@ final class OrderState {
     final boolean isMarket;
     final boolean isPostOnly;
     final int minQuantity;
+    final int expireDate;
 
     /** Null without a MaxFloor. */
     final @Nullable Peak peak;
@@ -45,6 +47,7 @@ final class OrderState {
         isMarket = request.getOrdType() == Codes.MARKET;
         isPostOnly = request.isPostOnly();
         minQuantity = request.getMinQuantity();
+        expireDate = request.getExpireDate();
         peak = request.getMaxFloor() == 0 ? null : new Peak(request);
         applyTerms(request);
     }
@@ -98,6 +101,16 @@ final class OrderState {
 
     int getLeavesQuantity() {
         return isOpen() ? quantity - cumulativeQuantity : 0;
+    }
+
+    boolean mayExpire() {
+        return timeInForce == Codes.GOOD_TILL_DATE
+                ? expireDate != LoadOptions.DISTANT_EXPIRE_DATE
+                : timeInForce == Codes.DAY;
+    }
+
+    boolean isGoodTillCancelOrDate() {
+        return timeInForce == Codes.GOOD_TILL_CANCEL || timeInForce == Codes.GOOD_TILL_DATE;
     }
 
     int getVisibleQuantity() {

@@ -15,6 +15,7 @@ public final class Codes {
 
     public static final byte DAY = '0';
     public static final byte GOOD_TILL_CANCEL = '1';
+    public static final byte GOOD_TILL_DATE = '6';
     public static final byte IMMEDIATE_OR_CANCEL = '3';
     public static final byte FILL_OR_KILL = '4';
 

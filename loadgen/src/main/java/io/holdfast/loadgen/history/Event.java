@@ -87,6 +87,7 @@ public final class Event {
     private static final int MAX_FLOOR = ORDER_ID;
     private static final int MIN_QUANTITY = BODY_HASH;
     private static final int IS_POST_ONLY = AVERAGE_PRICE;
+    private static final int EXPIRE_DATE = AVERAGE_PRICE + Integer.BYTES;
     private static final int RANGE_BEGIN = CL_ORD_ID;
     private static final int RANGE_END = ORIG_CL_ORD_ID;
 
@@ -385,6 +386,15 @@ public final class Event {
 
     public void setMinQuantity(int value) {
         buffer.putInt(offset + MIN_QUANTITY, value);
+    }
+
+    /** Of a new order as YYYYMMDD, or 0. */
+    public int getExpireDate() {
+        return buffer.getInt(offset + EXPIRE_DATE);
+    }
+
+    public void setExpireDate(int value) {
+        buffer.putInt(offset + EXPIRE_DATE, value);
     }
 
     public boolean isPostOnly() {

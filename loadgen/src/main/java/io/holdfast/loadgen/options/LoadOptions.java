@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesRegulatoryFields orders have those fields and include short sales, and half of the cancels and replaces name the OrderID alone
  * @param usesLongFields IDs have 40 characters, and regulatory fields include up to twelve parties
  * @param orderTermsRatio the part of the orders that are post-only, have a MaxFloor or have a MinQty, where their type allows it
+ * @param expireDate the ExpireDate, as YYYYMMDD, of half of the good-till-date orders. The others have {@link #DISTANT_EXPIRE_DATE}.
  * @param tlsContext null for plain TCP
  * @param feeds null for a run without subscribers of market data
  */
@@ -32,12 +33,15 @@ public record LoadOptions(
         boolean usesRegulatoryFields,
         boolean usesLongFields,
         double orderTermsRatio,
+        int expireDate,
         SessionSettings sessions,
         Misbehavior misbehavior,
         AuditSettings audit,
         CheckOptions check,
         @Nullable SSLContext tlsContext,
         @Nullable FeedOptions feeds) {
+    public static final int DISTANT_EXPIRE_DATE = 9999_12_31;
+
     public LoadOptions {
         Ranges.checkRange("rate", rate, 0, 100_000_000);
         Ranges.checkRange("duration in seconds", (double) duration.toSeconds(), 0, 86_400);
@@ -64,6 +68,7 @@ public record LoadOptions(
         private boolean usesRegulatoryFields;
         private boolean usesLongFields;
         private double orderTermsRatio;
+        private int expireDate = DISTANT_EXPIRE_DATE;
         private VenueRules rules = VenueRules.UNKNOWN;
         private SessionSettings sessions = SessionSettings.DEFAULT;
         private Misbehavior misbehavior = Misbehavior.NONE;
@@ -126,6 +131,11 @@ public record LoadOptions(
             return this;
         }
 
+        public Builder setExpireDate(int expireDate) {
+            this.expireDate = expireDate;
+            return this;
+        }
+
         public Builder setOrderTermsRatio(double orderTermsRatio) {
             this.orderTermsRatio = orderTermsRatio;
             return this;
@@ -179,6 +189,7 @@ public record LoadOptions(
                     usesRegulatoryFields,
                     usesLongFields,
                     orderTermsRatio,
+                    expireDate,
                     sessions,
                     misbehavior,
                     audit,

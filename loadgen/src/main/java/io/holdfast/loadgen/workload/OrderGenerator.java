@@ -59,6 +59,7 @@ public final class OrderGenerator {
     private final RequestMix mix;
     private final boolean usesRegulatoryFields;
     private final double orderTermsRatio;
+    private final int expireDate;
     private final Limits[] limits;
     private final WeightedSampler symbolSampler;
     private final EarlierRequestSampler earlierRequests;
@@ -72,6 +73,7 @@ public final class OrderGenerator {
         this.mix = options.traffic().mix();
         this.usesRegulatoryFields = options.usesRegulatoryFields();
         this.orderTermsRatio = options.orderTermsRatio();
+        this.expireDate = options.expireDate();
         this.limits = options.venue().instruments().stream().map(Limits::of).toArray(Limits[]::new);
         this.symbolSampler = new WeightedSampler(WeightedSampler.createZipfWeights(
                 limits.length, options.traffic().hotSymbolShare()));
@@ -102,6 +104,10 @@ public final class OrderGenerator {
     public void generatePassiveOrder(Trader trader, long intendedNs) {
         Event request = appendNewOrder(trader, intendedNs);
         request.setTimeInForce(random.nextDouble() < GOOD_TILL_CANCEL_RATIO ? Codes.GOOD_TILL_CANCEL : Codes.DAY);
+        if (request.getTimeInForce() == Codes.GOOD_TILL_CANCEL && drawOrderTerms()) {
+            request.setTimeInForce(Codes.GOOD_TILL_DATE);
+            request.setExpireDate(random.nextBoolean() ? expireDate : LoadOptions.DISTANT_EXPIRE_DATE);
+        }
         setPassivePrice(request);
         addOrderTerms(request);
         trader.openOrders().addInt(request.getIndex());

@@ -30,6 +30,7 @@ final class BookEvent {
     static final byte CURRENT_AS_OF = 15;
 
     static final byte TRADE_CANCELLED = 20;
+    static final byte EXPIRE_DATE_SET = 21;
 
     private static final int ID_OFFSET = 0;
     private static final int PRICE_OFFSET = 8;

@@ -135,7 +135,15 @@ public final class BookEventWriter implements BookListener {
     }
 
     @Override
-    public void onDayClosed() {
+    public void onExpireDateSet(long orderId, int expireEpochDay) {
+        event.id = orderId;
+        event.value = expireEpochDay;
+        writeEvent(BookEvent.EXPIRE_DATE_SET);
+    }
+
+    @Override
+    public void onDayClosed(int lastExpiredEpochDay) {
+        event.value = lastExpiredEpochDay;
         writeEvent(BookEvent.DAY_ORDERS_EXPIRED);
         writeEvent(BookEvent.DAY_CLOSED);
     }

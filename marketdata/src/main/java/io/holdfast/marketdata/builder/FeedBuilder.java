@@ -115,7 +115,8 @@ public final class FeedBuilder {
             case BookEvent.ORDERS_CANCELLED ->
                 orders.collectSessionOrders(
                         event.sessionId, event.instrumentId, event.isBuy, event.isGoodTillCancel, cancelledOrderIds);
-            case BookEvent.DAY_ORDERS_EXPIRED -> orders.collectDayOrders(cancelledOrderIds);
+            case BookEvent.EXPIRE_DATE_SET -> orders.setExpireEpochDay(event.id, event.value);
+            case BookEvent.DAY_ORDERS_EXPIRED -> orders.collectExpiredOrders(event.value, cancelledOrderIds);
             case BookEvent.DAY_CLOSED -> {
                 encoder.encodeDayEnded(day);
                 encoder.encodeDayStarted(++day);

@@ -31,6 +31,7 @@ final class VisibleOrders {
 
     private final Long2LongHashMap[] slotsByOrderId = new Long2LongHashMap[ID_MAP_COUNT];
     private final Int2ObjectHashMap<Int2IntHashMap> scopeHeadsBySession = new Int2ObjectHashMap<>();
+    private final Long2LongHashMap expireEpochDaysByOrderId = new Long2LongHashMap(0);
     private int orderCount;
     private int highestSlot;
     private int firstFreeSlot;
@@ -68,6 +69,9 @@ final class VisibleOrders {
     void removeOrder(int slot) {
         long orderId = records.getLong(slot, ORDER_ID);
         getIdMap(orderId).remove(orderId);
+        if (!expireEpochDaysByOrderId.isEmpty()) {
+            expireEpochDaysByOrderId.remove(orderId);
+        }
         linkInTime(records.getInt(slot, PREVIOUS_IN_TIME), records.getInt(slot, NEXT_IN_TIME));
         removeFromScope(slot);
         records.setInt(slot, NEXT_IN_TIME, firstFreeSlot);
@@ -101,7 +105,16 @@ final class VisibleOrders {
         });
     }
 
-    void collectDayOrders(CancelledOrderIds orderIds) {
+    void setExpireEpochDay(long orderId, long epochDay) {
+        expireEpochDaysByOrderId.put(orderId, epochDay);
+    }
+
+    void collectExpiredOrders(long lastExpiredEpochDay, CancelledOrderIds orderIds) {
+        expireEpochDaysByOrderId.forEachLong((orderId, epochDay) -> {
+            if (epochDay <= lastExpiredEpochDay) {
+                orderIds.addOrderId(orderId);
+            }
+        });
         for (int slot = 1; slot <= highestSlot; slot++) {
             if (records.getInt(slot, QUANTITY) != 0 && !Scopes.isGoodTillCancel(records.getInt(slot, SCOPE))) {
                 orderIds.addOrderId(records.getLong(slot, ORDER_ID));

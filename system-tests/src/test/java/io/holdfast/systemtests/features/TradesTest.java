@@ -174,6 +174,42 @@ class TradesTest {
     }
 
     @Test
+    void goodTillDateOrderExpiresAtTheCloseOfItsDateAfterLeaderKill() throws Exception {
+        StockEngine buyer = startEngine(cluster.addSession());
+        StockEngine seller = startEngine(cluster.addSession("begin_string=FIX.4.2"));
+        LocalDate date = LocalDate.now(ZoneOffset.UTC);
+        String today = "|59=6|432=" + date.format(DateTimeFormatter.BASIC_ISO_DATE);
+        String later = "|59=6|432=" + date.plusDays(3).format(DateTimeFormatter.BASIC_ISO_DATE);
+        try (QuickFixFeedReader levels = new QuickFixFeedReader(
+                cluster.getNodes().getClusterFile().readFeeds().getFirst(), cluster.addSession(), symbol)) {
+            levels.waitForMessage("|35=W|");
+            buyer.expectResponse(formatBuy("P", symbol, 1, "9") + "|59=6|432=20200101", "150=8|59=6|432=20200101");
+            buyer.expectResponse(formatBuy("I", symbol, 1, "9") + "|59=6|432=20990230", "150=8|103=11");
+            buyer.expectResponse(formatBuy("T", symbol, 10, "10") + today, "150=0" + today);
+            buyer.expectResponse(formatBuy("L", symbol, 10, "9") + later, "150=0" + later);
+            String replace = "35=G|41=L|54=1|40=2|38=5|44=9|55=" + symbol;
+            buyer.expectResponse(replace + "|11=L1" + today, "35=9");
+            buyer.expectResponse(replace + "|11=L2|59=1", "35=9");
+            buyer.expectResponse(replace + "|11=L3", "150=5" + later);
+            cluster.getNodes().killNode(cluster.findLeader());
+            assertThat(runCommand(cluster, "orders", "list", "--symbol", symbol).assertExitCode(0))
+                    .contains("good_till_date " + date);
+
+            runCommand(cluster, "close-day").assertExitCode(0);
+
+            buyer.expectMessage("11=T|150=C" + today);
+            levels.waitForMessage("|279=2|269=0|");
+            seller.expectResponse(formatSell("S", symbol, 5, "9") + later, "150=0" + later);
+            buyer.expectMessage("11=L3|150=F|31=9|39=2" + later);
+            assertThat(runCommand(cluster, "export", "orders", "--date", date.toString())
+                            .assertExitCode(0)
+                            .lines())
+                    .anyMatch(
+                            line -> line.contains(",T,") && line.contains(",C,") && line.contains(",good_till_date,"));
+        }
+    }
+
+    @Test
     void cancelNeedsAnExistingTradeAndAReason() {
         assertThat(runCommand(cluster, "trades", "cancel", "999999", "--reason", "unknown")
                         .assertExitCode(4))

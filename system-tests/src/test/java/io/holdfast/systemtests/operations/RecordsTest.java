@@ -189,7 +189,7 @@ class RecordsTest {
     @Test
     void exportsTheTermsThatARefusedOrderWasSentWith() {
         List<String> sentTerms = List.of(
-                "38=5|40=2|44=99|59=6|432=20990115",
+                "38=5|40=2|44=99|59=5",
                 "38=5|40=4|44=7|99=8|59=1",
                 "38=5|40=3|99=8",
                 "38=2.5|40=2|44=-1",
@@ -213,7 +213,7 @@ class RecordsTest {
                         .map(column -> row.get(column).asText())
                         .collect(Collectors.joining(" ")))
                 .containsExactly(
-                        "40=2 59=6 99 5 526=S",
+                        "40=2 59=5 99 5 526=S",
                         "40=4 good_till_cancel 7 5 526=S",
                         "40=3 day null 5 526=S",
                         "limit day -1 2.5 526=S",
@@ -222,7 +222,7 @@ class RecordsTest {
         assertThat(runCommand(cluster, "export", "orders", "--date", date)
                         .assertExitCode(0)
                         .replace("\"", ""))
-                .contains(",40=2,59=6,99,5,", ",40=3,day,,5,");
+                .contains(",40=2,59=5,99,5,", ",40=3,day,,5,");
     }
 
     @Test

@@ -55,6 +55,9 @@ public final class CancelBarriers implements Barriers {
     /** Each session's last operator barrier for one instrument. */
     private final LongTable latestInstrumentBarriers;
 
+    /** One cell: the end-of-day barrier also covers the good-till-date orders up to this date. */
+    private final LongTable lastExpiredEpochDay;
+
     private final RecordPool instrumentRecords;
     private final HashIndex instrumentIndex;
     private final Orders orders;
@@ -77,6 +80,7 @@ public final class CancelBarriers implements Barriers {
         this.latestInstrumentBarriers = new LongTable(memory, "matching.symbolBarriers.latest", 1);
         this.instrumentRecords = new RecordPool(memory, "matching.symbolBarriers", INSTRUMENT_RECORD_SIZE);
         this.instrumentIndex = new HashIndex(memory, "matching.symbolBarriers");
+        this.lastExpiredEpochDay = new LongTable(memory, "matching.barriers.expiredDay", 1);
         this.superseded = new SupersededBarriers(memory);
         this.version = new ActiveVersion(memory);
         this.orders = orders;
@@ -144,6 +148,14 @@ public final class CancelBarriers implements Barriers {
         bookEvents.onOrdersCancelled(sessionId, instrument, FixCodes.BOTH_SIDES, /* includesGoodTillCancel= */ true);
     }
 
+    /** Goes with a close, and returns the date in force. While {@code hasUnsweptOrders} it cannot fall, which would revive orders. */
+    public int expireDatesUpTo(int epochDay, boolean hasUnsweptOrders) {
+        if (version.isAtLeast(ClusterVersion.V5) && (!hasUnsweptOrders || epochDay > getLastExpiredEpochDay())) {
+            lastExpiredEpochDay.setValue(0, 0, epochDay);
+        }
+        return getLastExpiredEpochDay();
+    }
+
     public void addEndOfDayBarrier(int sessionId, long previousBarrier) {
         keepIfDecisive(sessionId, END_OF_DAY_BARRIER, previousBarrier, getUnsweptBarrier(sessionId));
         markUnswept(sessionId, counters.getEndOfDayBarrier(), 0, FixCodes.BOTH_SIDES);
@@ -186,6 +198,14 @@ public final class CancelBarriers implements Barriers {
             return Reason.NONE;
         }
         testBarriers(sessionId, order, orders.getOrderId(order), orders.isGoodTillCancel(order));
+        if (hasExpiredDate(order)) {
+            testBarrier(
+                    sessionId,
+                    END_OF_DAY_BARRIER,
+                    orders.getOrderId(order),
+                    counters.getEndOfDayBarrier(),
+                    Reason.END_OF_DAY);
+        }
         boolean isSuspension = earliestReason == Reason.OPERATOR
                 && earliestScope == OPERATOR_BARRIER
                 && suspensionBarriers.getValue(sessionId, 0) == sessionBarriers.getLong(sessionId, OPERATOR_BARRIER);
@@ -199,6 +219,18 @@ public final class CancelBarriers implements Barriers {
         }
         testBarriers(sessionId, order, 0, hasGoodTillCancelOrder);
         return latestBarrier;
+    }
+
+    /** Tells whether the last close has expired a good-till-date order. */
+    boolean hasExpiredDate(int order) {
+        int expireEpochDay = orders.getExtendedTerms(order).expireEpochDay();
+        return expireEpochDay != 0
+                && expireEpochDay <= getLastExpiredEpochDay()
+                && orders.getOrderId(order) < counters.getEndOfDayBarrier();
+    }
+
+    private int getLastExpiredEpochDay() {
+        return (int) lastExpiredEpochDay.getValue(0, 0);
     }
 
     /** Sets earliestReason and latestBarrier. {@code order} gives the instrument and the side. */

@@ -104,7 +104,10 @@ final class CancelledOrderFinder {
             firstNewOrder = order;
         }
         for (int order = firstNewOrder; order != 0; order = sessionOrders.getNextOrder(order)) {
-            int scope = toScope(orders.getInstrumentIndex(order), orders.isBuy(order), orders.isGoodTillCancel(order));
+            int scope = toScope(
+                    orders.getInstrumentIndex(order),
+                    orders.isBuy(order),
+                    orders.isGoodTillCancel(order) && !barriers.hasExpiredDate(order));
             Deque<IndexedOrder> scopeOrders = ordersByScope.computeIfAbsent(scope, _ -> new ArrayDeque<>(1));
             lastIndexedOrderId = orders.getOrderId(order);
             indexedOrderCount++;

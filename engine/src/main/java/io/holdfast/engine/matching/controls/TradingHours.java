@@ -77,9 +77,11 @@ public final class TradingHours {
     }
 
     /** Returns the time at which the calendar opens the venue, or 0 while it has it open. */
-public long getNextOpenNs() { return region.getInt(IS_CLOSED) == 0 ? 0 : phaseEnd.getValue(0, 0); }
+    public long getNextOpenNs() {
+        return region.getInt(IS_CLOSED) == 0 ? 0 : phaseEnd.getValue(0, 0);
+    }
 
-/** Returns the trading date of the open day. */
+    /** Returns the trading date of the open day. */
     public int getTradeEpochDay() {
         return tradeEpochDay;
     }

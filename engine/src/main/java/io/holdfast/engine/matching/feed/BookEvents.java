@@ -136,10 +136,10 @@ public final class BookEvents {
         }
     }
 
-    public void onDayClosed() {
+    public void onDayClosed(int lastExpiredEpochDay) {
         countMessages(MESSAGES_PER_CLOSE);
         if (listener != null) {
-            listener.onDayClosed();
+            listener.onDayClosed(lastExpiredEpochDay);
         }
     }
 
@@ -211,6 +211,10 @@ public final class BookEvents {
                     orders.isGoodTillCancel(order),
                     orders.getPrice(order),
                     orders.getVisibleQuantity(order));
+            int expireEpochDay = orders.getExtendedTerms(order).expireEpochDay();
+            if (expireEpochDay != 0) {
+                listener.onExpireDateSet(orders.getOrderId(order), expireEpochDay);
+            }
         }
     }
 

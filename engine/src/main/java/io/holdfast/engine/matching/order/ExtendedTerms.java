@@ -30,6 +30,8 @@ public record ExtendedTerms(boolean isPostOnly, int timeInForce, int maxFloor, i
                 0,
                 isLimit ? attributes.findTerm(TermTags.MAX_FLOOR) : 0,
                 request.timeInForce == TimeInForce.IMMEDIATE_OR_CANCEL ? attributes.findTerm(TermTags.MIN_QTY) : 0,
-                0);
+                request.timeInForce == TimeInForce.GOOD_TILL_CANCEL || request.keepsTimeInForce
+                        ? TermTags.toEpochDay(attributes.findTerm(TermTags.EXPIRE_DATE))
+                        : 0);
     }
 }
