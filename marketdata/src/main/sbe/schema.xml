@@ -17,6 +17,10 @@
       <type name="length" primitiveType="uint8"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="ISO-8859-1"/>
     </composite>
+    <composite name="Bytes">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
     <type name="SessionName" primitiveType="char" length="10" characterEncoding="US-ASCII"/>
     <type name="Isin" primitiveType="char" length="12" characterEncoding="US-ASCII"/>
     <type name="Currency" primitiveType="char" length="3" characterEncoding="US-ASCII"/>
@@ -61,6 +65,7 @@
     <field name="currency" id="8" type="Currency"/>
     <field name="mic" id="9" type="Mic"/>
     <data name="symbol" id="6" type="Text"/>
+    <data name="tickTable" id="10" type="Bytes" description="Pairs of int64, by rising price: from the first on, the second replaces tickSize"/>
   </sbe:message>
 
   <!-- An instrument's phase from now on, which may equal the previous one. -->

@@ -131,6 +131,7 @@
       <validValue name="ORDER_TERMS_MISMATCH" sinceVersion="5" description="A replace has another ExecInst or MaxFloor than its order">73</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
       <validValue name="TRADE_CANCELLED" sinceVersion="5">60</validValue>
+      <validValue name="INSTRUMENT_ADJUSTED" sinceVersion="5">63</validValue>
       <validValue name="FIRM_EXECUTED_LIMIT" sinceVersion="5">61</validValue>
       <validValue name="EXPIRE_DATE_PASSED" sinceVersion="5">64</validValue>
       <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>
@@ -482,7 +483,10 @@
            description="A trade further from the static reference price starts a volatility auction. 0 for no such band"/>
     <field name="volatilityAuctionS" id="454" type="int32" sinceVersion="5"/>
     <field name="staticReferencePrice" id="455" type="int64" sinceVersion="5" description="Only in a listing"/>
+    <field name="cancelsOrders" id="456" type="Flag" sinceVersion="5" description="The instrument's open orders are cancelled first"/>
     <data name="symbol" id="8" type="Text"/>
+    <data name="tickTable" id="457" type="Payload" sinceVersion="5" description="As TickTable.java lays it out"/>
+    <data name="reason" id="458" type="Text" sinceVersion="5" description="The operator's, for the history"/>
   </sbe:message>
 
   <!-- Venue-wide settings. The first one ends the initial import, after which gateways are served. -->

@@ -3,6 +3,7 @@ package io.holdfast.config;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
@@ -22,19 +23,20 @@ public record InstrumentDefinition(
         long maxQuantity,
         boolean halted,
         PriceBand band,
-        InstrumentIdentifiers identifiers) {
+        InstrumentIdentifiers identifiers,
+        TickTable tickTable) {
     public static final long DEFAULT_MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
     public static final long DEFAULT_MAX_QUANTITY = 1_000_000;
 
     /** Upper bound on an encoded DefineInstrument. */
-    public static final int MAX_ENCODED_LENGTH = 256;
+    public static final int MAX_ENCODED_LENGTH = 1024;
 
     /** Creates a trading instrument whose lowest price is one tick. */
     public InstrumentDefinition(String symbol, long tickSize, long lotSize) {
         this(symbol, tickSize, lotSize, tickSize, DEFAULT_MAX_PRICE, DEFAULT_MAX_QUANTITY, false, PriceBand.NONE);
     }
 
-    /** Creates an instrument without identifiers. */
+    /** Creates an instrument without identifiers or a tick table. */
     public InstrumentDefinition(
             String symbol,
             long tickSize,
@@ -44,7 +46,17 @@ public record InstrumentDefinition(
             long maxQuantity,
             boolean halted,
             PriceBand band) {
-        this(symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, InstrumentIdentifiers.NONE);
+        this(
+                symbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                halted,
+                band,
+                InstrumentIdentifiers.NONE,
+                TickTable.NONE);
     }
 
     /** Reads the DefineInstrument whose header is at {@code offset}. */
@@ -64,7 +76,8 @@ public record InstrumentDefinition(
                         Math.max(0, decoder.referencePrice()),
                         Math.max(0, decoder.staticBandBasisPoints()),
                         Math.max(0, decoder.volatilityAuctionS())),
-                InstrumentIdentifiers.decodeFields(decoder));
+                InstrumentIdentifiers.decodeFields(decoder),
+                TickTable.decodeField(decoder));
     }
 
     /** Writes a DefineInstrument with the fingerprint of this row, and returns its length, header included. */
@@ -78,15 +91,21 @@ public record InstrumentDefinition(
 
     /** Writes a DefineInstrument without a fingerprint, which always applies, and returns its length, header included. */
     public int encodeCommand(MutableDirectBuffer buffer, int offset) {
-        return encodeMessage(buffer, offset, Flag.FALSE);
+        return encodeMessage(buffer, offset, Flag.FALSE, Flag.FALSE, "");
     }
 
     /** Writes a command that centres the band on its reference price even if that equals the committed one. */
     public int encodeReferencePriceReset(MutableDirectBuffer buffer, int offset) {
-        return encodeMessage(buffer, offset, Flag.TRUE);
+        return encodeMessage(buffer, offset, Flag.TRUE, Flag.FALSE, "");
     }
 
-    private int encodeMessage(MutableDirectBuffer buffer, int offset, Flag resetsReferencePrice) {
+    /** Writes a command that first cancels the instrument's open orders. */
+    public int encodeAdjustment(MutableDirectBuffer buffer, int offset, boolean resetsReferencePrice, String reason) {
+        return encodeMessage(buffer, offset, Messages.toFlag(resetsReferencePrice), Flag.TRUE, reason);
+    }
+
+    private int encodeMessage(
+            MutableDirectBuffer buffer, int offset, Flag resetsReferencePrice, Flag cancelsOrders, String reason) {
         DefineInstrumentEncoder encoder = new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, offset, new MessageHeaderEncoder())
                 .fileFingerprint(0)
@@ -106,35 +125,40 @@ public record InstrumentDefinition(
                 .isReferencePriceCarriedOver(Flag.FALSE)
                 .auctionKind(AuctionKind.NONE)
                 .auctionEndTimeNs(0)
+                .cancelsOrders(cancelsOrders)
                 .symbol(symbol);
+        tickTable.encodeField(encoder).reason(reason);
         identifiers.encodeFields(encoder);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 
     public InstrumentDefinition withSymbol(String newSymbol) {
         return new InstrumentDefinition(
-                newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, identifiers);
+                newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, identifiers, tickTable);
     }
 
     public InstrumentDefinition withHalted(boolean newHalted) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band, identifiers);
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band, identifiers, tickTable);
     }
 
     public InstrumentDefinition withBand(PriceBand newBand) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand, identifiers);
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand, identifiers, tickTable);
     }
 
     public InstrumentDefinition withIdentifiers(InstrumentIdentifiers newIdentifiers) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, newIdentifiers);
+                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, newIdentifiers, tickTable);
     }
 
     /** Returns the lowest cluster version that keeps every column. */
     public int getRequiredVersion() {
         boolean hasReferencePriceOnly = band.basisPoints() == 0 && band.referencePrice() != 0;
-        return hasReferencePriceOnly || band.staticBasisPoints() != 0 || !identifiers.equals(InstrumentIdentifiers.NONE)
+        return hasReferencePriceOnly
+                        || band.staticBasisPoints() != 0
+                        || !tickTable.equals(TickTable.NONE)
+                        || !identifiers.equals(InstrumentIdentifiers.NONE)
                 ? ClusterVersion.V5
                 : ClusterVersion.MIN_SERVED;
     }

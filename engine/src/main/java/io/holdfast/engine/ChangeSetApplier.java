@@ -69,7 +69,9 @@ final class ChangeSetApplier {
         // Each call handles a row first, so that the commit advances however small the budget is.
         while (appliedLength < staged.getLength()) {
             if (checkedLength == staged.getLength()) {
-                applyNextRow(timestampNs);
+                if (!tryApplyNextRow(timestampNs)) {
+                    return null;
+                }
             } else if (checkNextRow() != DefinitionConflict.NONE) {
                 return finishCommit(CommandOutcome.CONFLICT);
             }
@@ -87,16 +89,21 @@ final class ChangeSetApplier {
         return checker.checkRow(row, 0, length);
     }
 
-    private void applyNextRow(long timestampNs) {
+    private boolean tryApplyNextRow(long timestampNs) {
         int length = staged.readRow(appliedLength, row);
+        if (!definitions.tryCancelOrders(timestampNs, row, 0)) {
+            return false;
+        }
         appliedLength += Messages.LENGTH_PREFIX_SIZE + length;
         definitions.applyRow(timestampNs, row, 0, length);
         if (Messages.getTemplateId(row, 0) == DefineFirmDecoder.TEMPLATE_ID) {
             budget.chargeOperations(OPERATIONS_PER_FIRM);
         }
+        return true;
     }
 
     private CommandOutcome finishCommit(CommandOutcome outcome) {
+        definitions.recordCancels("");
         staged.startChangeSet(0);
         checker = new DefinitionChecker(state, 0);
         checkedLength = 0;

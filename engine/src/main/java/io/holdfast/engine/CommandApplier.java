@@ -67,7 +67,7 @@ final class CommandApplier {
         this.state = state;
         this.budget = budget;
         this.listener = listener;
-        this.definitions = new DefinitionApplier(state, listener);
+        this.definitions = new DefinitionApplier(state, listener, budget, effect);
         this.changeSets = new ChangeSetApplier(state, budget, definitions);
         this.supervision = new SupervisionApplier(state, budget, effect);
     }

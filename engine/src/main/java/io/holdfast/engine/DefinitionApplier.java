@@ -1,5 +1,6 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.InstrumentAdjuster;
 import io.holdfast.engine.matching.VenueControls;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.Messages;
@@ -11,27 +12,66 @@ import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one row of a change set. */
 final class DefinitionApplier {
+    /** What cancelling some orders of an instrument counts against the step budget, in orders. */
+    private static final int OPERATIONS_PER_CANCEL_STEP = 64;
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final DefineSessionDecoder session = new DefineSessionDecoder();
     private final DefineInstrumentDecoder instrument = new DefineInstrumentDecoder();
     private final EngineState state;
     private final EngineListener listener;
+    private final StepBudget budget;
+    private final CommandEffect effect;
+    private final InstrumentAdjuster adjuster;
 
-    DefinitionApplier(EngineState state, EngineListener listener) {
+    DefinitionApplier(EngineState state, EngineListener listener, StepBudget budget, CommandEffect effect) {
+        this.budget = budget;
+        this.effect = effect;
+        this.adjuster = state.matching.getAdjuster();
         this.state = state;
         this.listener = listener;
     }
 
+    /** Returns null if the row is unfinished and must be passed again. */
+    @Nullable
     CommandOutcome checkAndApplyRow(long timestampNs, DirectBuffer buffer, int offset, int length) {
         DefinitionConflict conflict = new DefinitionChecker(state, 0).checkRow(buffer, offset, length);
         if (conflict != DefinitionConflict.NONE) {
             return conflict == DefinitionConflict.INVALID ? CommandOutcome.INVALID : CommandOutcome.CONFLICT;
         }
+        if (!tryCancelOrders(timestampNs, buffer, offset)) {
+            return null;
+        }
+        String oldValues = describeAdjustedValues(buffer, offset);
         applyRow(timestampNs, buffer, offset, length);
+        if (!oldValues.isEmpty()) {
+            recordCancels(oldValues + " -> " + describeAdjustedValues(buffer, offset) + ", ");
+        }
         return CommandOutcome.OK;
+    }
+
+    /** Must return true before {@link #applyRow}. Until then it has used up the step, and must be called again. */
+    boolean tryCancelOrders(long timestampNs, DirectBuffer buffer, int offset) {
+        while (isInstrumentRow(buffer, offset)
+                && !adjuster.runCancelStep(instrument.wrapAndApplyHeader(buffer, offset, header), timestampNs)) {
+            budget.chargeOperations(OPERATIONS_PER_CANCEL_STEP);
+            if (budget.isExhausted()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Ends a command. {@code change} is empty, or the start of its text in the history. */
+    void recordCancels(String change) {
+        long count = adjuster.takeCancelledCount();
+        if (count != 0 || !change.isEmpty()) {
+            effect.setResult(count, change + count + " orders cancelled");
+        }
     }
 
     /** Applies a row that {@link DefinitionChecker} has passed. */
@@ -49,6 +89,16 @@ final class DefinitionApplier {
             }
             default -> state.matching.defineInstrument(instrument.wrapAndApplyHeader(buffer, offset, header));
         }
+    }
+
+    private String describeAdjustedValues(DirectBuffer buffer, int offset) {
+        return isInstrumentRow(buffer, offset)
+                ? adjuster.describeValues(instrument.wrapAndApplyHeader(buffer, offset, header))
+                : "";
+    }
+
+    private static boolean isInstrumentRow(DirectBuffer buffer, int offset) {
+        return Messages.getTemplateId(buffer, offset) == DefineInstrumentDecoder.TEMPLATE_ID;
     }
 
     private void defineSession(long timestampNs, DirectBuffer buffer, int offset, int length) {

@@ -105,7 +105,10 @@ public final class EngineWarmUp {
                 .isin("")
                 .currency("")
                 .mic("")
+                .cancelsOrders(Flag.FALSE)
                 .symbol(NAME)
+                .putTickTable(new byte[0], 0, 0)
+                .reason("")
                 .limit());
         applyCommand(new RegisterClientEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)

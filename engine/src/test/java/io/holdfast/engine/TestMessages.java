@@ -80,7 +80,10 @@ final class TestMessages {
                 .minPrice(Messages.PRICE_SCALE)
                 .maxPrice(1000 * Messages.PRICE_SCALE)
                 .maxQuantity(1000)
+                .cancelsOrders(Flag.FALSE)
                 .symbol(symbol)
+                .putTickTable(new byte[0], 0, 0)
+                .reason("")
                 .limit());
     }
 

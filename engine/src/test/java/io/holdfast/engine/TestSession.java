@@ -12,11 +12,13 @@ import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.ResendBatchDecoder;
 import io.holdfast.protocol.sbe.ResendItemDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,14 @@ final class TestSession {
     }
 
     /** Sends orders that rest, so that each gives one report. */
+    void sendOrder(TimeInForce timeInForce) {
+        byte[] request = createRequest(RequestType.NEW_ORDER, BUY, 1);
+        new OrderRequestEncoder()
+                .wrap(new UnsafeBuffer(request), Messages.HEADER_LENGTH)
+                .timeInForce(timeInForce);
+        fixture.applyRequests(clientId, request);
+    }
+
     void sendOrders(int count) {
         sendOrders(count, BUY, 1);
     }

@@ -140,7 +140,10 @@ final class TestLog {
                 .isin("")
                 .currency("")
                 .mic("")
+                .cancelsOrders(Flag.FALSE)
                 .symbol(symbol)
+                .putTickTable(new byte[0], 0, 0)
+                .reason("")
                 .limit());
     }
 

@@ -19,7 +19,12 @@ public interface BookListener {
     void onEntryStarted(long timestampNs);
 
     void onInstrumentDefined(
-            int instrumentId, String symbol, long tickSize, long lotSize, InstrumentIdentifiers identifiers);
+            int instrumentId,
+            String symbol,
+            long tickSize,
+            long lotSize,
+            InstrumentIdentifiers identifiers,
+            TickTable tickTable);
 
     /** {@code marketStatus} is one of the states of {@link MarketStatus}. */
     void onPhaseChanged(int instrumentId, byte marketStatus);

@@ -18,7 +18,8 @@ final class MarketSchedule implements MarketFeature {
             SupervisionFeature::new,
             MarketSchedule::drawAuctionFeature,
             OrderTermsFeature::new,
-            DailyLimitFeature::new);
+            DailyLimitFeature::new,
+            AdjustmentFeature::new);
 
     private final List<MarketFeature> features = new ArrayList<>();
 

@@ -123,7 +123,10 @@ final class Simulation {
                 FaultSchedule.injectFaults(simulation, random, List.of());
             }
         });
-        market.checkRun(simulation);
+        // A run that has thrown may have no recording.
+        if (simulation.report.getFailures().isEmpty()) {
+            market.checkRun(simulation);
+        }
         return simulation;
     }
 

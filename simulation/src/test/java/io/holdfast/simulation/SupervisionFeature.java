@@ -115,7 +115,7 @@ final class SupervisionFeature implements MarketFeature {
                 simulation.getBrokerTimeNs(),
                 new ArrayList<>());
         cancels.add(cancel);
-        simulation.declaredFaults.firstOperatorCancelNsByFirm.putIfAbsent(cancel.firm(), cancel.firstSentNs());
+        simulation.declaredFaults.firstOperatorCancelNsByFirm.merge(cancel.firm(), cancel.firstSentNs(), Math::min);
         CancelOrdersEncoder payload = new CancelOrdersEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .firm(cancel.firm())

@@ -35,6 +35,11 @@ public final class ApplyConfigCommand extends AdminCommand {
                             + " 'untraded' also if that trade precedes the last close, or 'all'.")
     private ReferencePriceScope referencePriceScope = ReferencePriceScope.UNTRADED;
 
+    @Option(
+            names = "--cancel-orders",
+            description = "Cancel the open orders of each instrument whose tick_size or tick_table changes.")
+    private boolean cancelsOrders;
+
     private record Result(DefinitionChanges changes, List<String> conflicts) {}
 
     /** The output can be long, and a pager that blocks it must not keep the lock from a halt. */
@@ -46,7 +51,8 @@ public final class ApplyConfigCommand extends AdminCommand {
     }
 
     private Result applyFiles(ClusterFile file, OperatorClient client) {
-        DefinitionChanges changes = DefinitionChanges.findChanges(client, file, referencePriceScope);
+        DefinitionChanges fileChanges = DefinitionChanges.findChanges(client, file, referencePriceScope);
+        DefinitionChanges changes = cancelsOrders ? fileChanges.withOrderCancels() : fileChanges;
         List<String> conflicts = new ArrayList<>(isOverwrite ? List.of() : changes.findReversals());
         if (isDryRun) {
             conflicts.addAll(changes.findConflicts(client));

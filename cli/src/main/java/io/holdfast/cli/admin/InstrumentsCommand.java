@@ -29,10 +29,11 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast instruments}. Each change is committed first, and then written to instruments.csv if that is here. */
 @Command(
         name = "instruments",
-        description = "List or add instruments, or set their phase, without a restart.",
+        description = "List, add or adjust instruments, or set their phase, without a restart.",
         subcommands = {
             InstrumentsCommand.ListInstruments.class,
             InstrumentsCommand.Add.class,
+            AdjustCommand.class,
             PhaseCommand.class,
             InstrumentsCommand.Halt.class,
             InstrumentsCommand.Resume.class
@@ -58,6 +59,7 @@ public final class InstrumentsCommand {
                 .addValue("isin", columns.get("isin"))
                 .addValue("currency", columns.get("currency"))
                 .addValue("mic", columns.get("mic"))
+                .addValue("tick_table", columns.get("tick_table"))
                 .addValue("static_band_percent", columns.get("static_band_percent"));
     }
 

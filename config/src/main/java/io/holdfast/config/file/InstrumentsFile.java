@@ -7,14 +7,18 @@ import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.PriceBand;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The format of instruments.csv. */
 public final class InstrumentsFile {
@@ -25,6 +29,10 @@ public final class InstrumentsFile {
     private static final String BAND_EXPECTATION =
             "a number from 0.01 to 100 with at most 2 decimals, or no value for no band";
 
+    private static final String TICK_TABLE_EXPECTATION = "up to " + TickTable.MAX_ROW_COUNT
+            + " pairs such as 10:0.01 50:0.05, with rising prices and with ticks that are multiples of tick_size";
+    private static final Pattern TICK_ROW_PATTERN = Pattern.compile("([\\d.]{1,40}):([\\d.]{1,40})");
+
     /** TOTAL can be a real symbol, so a spreadsheet's total row is recognized by its label and its sum together. */
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
 
@@ -34,6 +42,7 @@ public final class InstrumentsFile {
     private static final CsvFormat FORMAT = new CsvFormat(
             List.of("symbol", "tick_size", "lot_size"),
             List.of(
+                    "tick_table",
                     "min_price",
                     "max_price",
                     "max_quantity",
@@ -97,6 +106,13 @@ public final class InstrumentsFile {
     public static Map<String, String> toRow(InstrumentDefinition instrument) {
         String tickSize = formatPrice(instrument.tickSize());
         Map<String, String> row = FORMAT.createRow(instrument.symbol(), tickSize, instrument.lotSize());
+        CsvFormat.putOptional(
+                row,
+                "tick_table",
+                instrument.tickTable().rows().stream()
+                        .map(tickRow -> formatPrice(tickRow.minPrice()) + ":" + formatPrice(tickRow.tickSize()))
+                        .collect(Collectors.joining(" ")),
+                "");
         CsvFormat.putOptional(row, "min_price", formatPrice(instrument.minPrice()), tickSize);
         CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
         CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
@@ -150,7 +166,31 @@ public final class InstrumentsFile {
                                 row,
                                 "mic",
                                 code -> code.matches("[A-Z0-9]{4}"),
-                                "a market identifier code of 4 letters or digits")));
+                                "a market identifier code of 4 letters or digits")),
+                row.hasValue("tick_table")
+                        ? row.parseValue("tick_table", text -> parseTickTable(text, tickSize), TICK_TABLE_EXPECTATION)
+                        : TickTable.NONE);
+    }
+
+    private static TickTable parseTickTable(String text, long baseTickSize) {
+        List<TickTable.Row> rows = new ArrayList<>();
+        for (String pair : text.strip().replaceAll("\\s*:\\s*", ":").split("\\s+", -1)) {
+            Matcher numbers = TICK_ROW_PATTERN.matcher(pair);
+            if (!numbers.matches()) {
+                throw new IllegalArgumentException("the tick row " + pair + " is malformed");
+            }
+            rows.add(new TickTable.Row(
+                    parseScaled(numbers.group(1), PRICE_SCALE), parseScaled(numbers.group(2), PRICE_SCALE)));
+        }
+        TickTable table = new TickTable(rows);
+        if (!table.isValidFor(baseTickSize)) {
+            throw new IllegalArgumentException("the tick table " + text + " is inconsistent");
+        }
+        return table;
+    }
+
+    private static long parseScaled(String text, BigDecimal scale) {
+        return new BigDecimal(text).multiply(scale).longValueExact();
     }
 
     private static String getCode(Fields row, String column, Predicate<String> isValid, String expectation) {
@@ -198,8 +238,7 @@ public final class InstrumentsFile {
     private static long getPositiveDecimal(Fields row, String column, BigDecimal scale, String expectation) {
         long value = row.getText(column).length() > MAX_PRICE_TEXT_LENGTH
                 ? 0
-                : row.parseValue(
-                        column, text -> new BigDecimal(text).multiply(scale).longValueExact(), expectation);
+                : row.parseValue(column, text -> parseScaled(text, scale), expectation);
         if (value <= 0) {
             throw row.createValueError(column, expectation);
         }

@@ -129,6 +129,18 @@ public record DefinitionChanges(
         return rows;
     }
 
+    /** Returns changes that also cancel the open orders of each instrument whose ticks change. */
+    public DefinitionChanges withOrderCancels() {
+        revision.leader().requireVersion(ClusterVersion.V5, "--cancel-orders");
+        return new DefinitionChanges(
+                rows.stream().map(RowChange::withOrderCancel).toList(),
+                unlistedSessions,
+                revision,
+                config,
+                scope,
+                keptPriceCount);
+    }
+
     /** Describes each row that would make {@link #applyChanges} fail now. */
     public List<String> findConflicts(OperatorClient client) {
         return new ChangeSet(rows).findConflicts(client);

@@ -9,8 +9,11 @@ import io.holdfast.config.file.CalendarFile;
 import io.holdfast.config.file.FirmsFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TradingCalendar;
+import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
+import io.holdfast.protocol.sbe.Flag;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +109,17 @@ public record RowChange(
                 Requests.encodeDefinition(calendar::encodeCommand));
     }
 
+    /** Returns a row that cancels its instrument's open orders if it changes the ticks. */
+    RowChange withOrderCancel() {
+        if (kind != Kind.INSTRUMENT || !(changesColumn("tick_size") || changesColumn("tick_table"))) {
+            return this;
+        }
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[command.capacity()]);
+        copy.putBytes(0, command, 0, command.capacity());
+        new DefineInstrumentEncoder().wrap(copy, Messages.HEADER_LENGTH).cancelsOrders(Flag.TRUE);
+        return new RowChange(kind, name, committedColumns, fileColumns, copy);
+    }
+
     boolean isNew() {
         return committedColumns.isEmpty();
     }
@@ -142,7 +157,8 @@ public record RowChange(
 
     String describeConflict(DefinitionConflict conflict) {
         String cause = switch (conflict) {
-            case TICK_SIZE_WITH_ORDERS -> "tick_size cannot change while it has open orders";
+            case TICK_SIZE_WITH_ORDERS ->
+                "tick_size cannot change while it has open orders, nor can tick_table; 'apply-config --cancel-orders' cancels them";
             case FIRM_WITH_ORDERS -> "firm cannot change while it has open orders";
             case DROP_COPY_WITH_ORDERS -> "drop_copy cannot become true while it has open orders";
             case IDENTITY_WITH_ORDERS -> "begin_string and target_comp_id cannot change while it has open orders";

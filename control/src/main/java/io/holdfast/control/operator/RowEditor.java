@@ -18,23 +18,26 @@ public final class RowEditor {
 
     private RowEditor() {}
 
-    /** {@code planEdit} reads the definitions from the matcher that it gets, again after each concurrent change. */
-    public static void commitEdit(
+    /** Returns the command's affected count. {@code planEdit} reads the definitions from the matcher that it gets, again after each concurrent change. */
+    public static long commitEdit(
             ClusterFile file, OperatorClient client, String description, Function<NodeId, Edit> planEdit) {
         CommandOutcome outcome = CommandOutcome.STALE_REVISION;
+        long affectedCount = 0;
         for (int count = 0; count < MAX_ATTEMPT_COUNT && outcome == CommandOutcome.STALE_REVISION; count++) {
             Plan plan = client.callWithLeader(
                     leader -> new Plan(DefinitionRevision.readRevision(file, leader), planEdit.apply(leader.node())));
             DefinitionRevision revision = plan.revision();
             Edit edit = plan.edit();
-            outcome = client.commitRequest(
-                            requestId -> Requests.createOperatorCommand(edit.command(), revision, requestId))
-                    .outcome();
+            OperatorClient.CommandResult result = client.commitRequest(
+                    requestId -> Requests.createOperatorCommand(edit.command(), revision, requestId));
+            outcome = result.outcome();
+            affectedCount = result.affectedCount();
             if (outcome == CommandOutcome.OK) {
                 edit.afterCommit().run();
                 revision.saveAfterRowEdit();
             }
         }
         OperatorClient.checkOutcome(outcome, description);
+        return affectedCount;
     }
 }

@@ -62,6 +62,7 @@ public final class MatchingEngine {
     private final AuctionSchedule auctionSchedule;
     private final FeedSessions feedSessions;
     private final TradeCanceller tradeCanceller;
+    private final InstrumentAdjuster adjuster;
     private final InstrumentMerger instrumentMerger;
     private final MemoryReclaimer reclaimer;
 
@@ -143,6 +144,7 @@ public final class MatchingEngine {
                 state.barriers,
                 () -> sweeps.hasWork() || auctions.mayHaveInvisibleOrders());
         tradeCanceller = new TradeCanceller(memory, state, closer, reports);
+        adjuster = new InstrumentAdjuster(state, closer, reports);
         instrumentMerger = new InstrumentMerger(state, closer, statusPublisher);
         reclaimer = new MemoryReclaimer(memory, state);
         scanner = new OpenOrderScanner(state, reclaimer, reports);
@@ -221,6 +223,10 @@ public final class MatchingEngine {
 
     public AuctionSchedule getAuctionSchedule() {
         return auctionSchedule;
+    }
+
+    public InstrumentAdjuster getAdjuster() {
+        return adjuster;
     }
 
     public FeedSessions getFeedSessions() {

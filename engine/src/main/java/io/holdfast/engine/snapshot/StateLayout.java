@@ -92,6 +92,7 @@ public final class StateLayout {
         addRegions(
                 new Region(1, ClusterVersion.V5),
                 "matching.auctionSchedule matching.calendar.earlyClose matching.staticBands");
+        addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.tickTables");
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");
         addRegions(
                 new Region(1, ClusterVersion.V5),

@@ -166,7 +166,10 @@ public final class MatchingFixture {
                 .isin("")
                 .currency("")
                 .mic("")
-                .symbol(symbol));
+                .cancelsOrders(Flag.FALSE)
+                .symbol(symbol)
+                .putTickTable(new byte[0], 0, 0)
+                .reason(""));
         return engine.defineInstrument(
                 new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
     }

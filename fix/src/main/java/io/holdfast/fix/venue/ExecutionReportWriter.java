@@ -1,8 +1,8 @@
 package io.holdfast.fix.venue;
 
-import io.holdfast.protocol.TermTags;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Flag;
@@ -36,7 +36,12 @@ final class ExecutionReportWriter {
 
     private ExecutionReportWriter() {}
 
-    static void writeReport(FixWriter writer, ReportDecoder report, OrderFields fields, StoredAttributes attributes, FixVersion version) {
+    static void writeReport(
+            FixWriter writer,
+            ReportDecoder report,
+            OrderFields fields,
+            StoredAttributes attributes,
+            FixVersion version) {
         char execType = (char) report.execType();
         char ordStatus = getOrdStatus(report.ordStatus(), REJECTED);
         fields.writeIds(writer, report.orderId());
@@ -148,7 +153,9 @@ final class ExecutionReportWriter {
         };
     }
 
-    private static void writeTerms(FixWriter writer, ReportDecoder report, StoredAttributes attributes, FixVersion version) { OrderType orderType = report.orderType();
+    private static void writeTerms(
+            FixWriter writer, ReportDecoder report, StoredAttributes attributes, FixVersion version) {
+        OrderType orderType = report.orderType();
         if (orderType == OrderType.NONE) {
             return;
         }

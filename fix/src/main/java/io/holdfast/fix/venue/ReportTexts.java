@@ -111,6 +111,7 @@ final class ReportTexts {
             case DISCONNECT -> "Cancelled on disconnect";
             case OPERATOR -> "Cancelled by the venue operator";
             case VOLATILITY_AUCTION -> "Remainder cancelled at the start of a volatility auction";
+            case INSTRUMENT_ADJUSTED -> "Cancelled for a corporate action or a change of the tick size";
             case TRADE_CANCELLED -> "Trade cancelled by the venue operator";
             case ORDER_NOT_IDENTIFIED -> "ClOrdID and OrderID do not identify one order";
             case POST_ONLY_WOULD_TRADE -> "A post-only order would trade at once";

@@ -86,8 +86,8 @@ public final class Event {
     private static final int REQUEST_FIELD_SET = LAST_QUANTITY;
     private static final int MAX_FLOOR = ORDER_ID;
     private static final int MIN_QUANTITY = BODY_HASH;
-    private static final int IS_POST_ONLY = AVERAGE_PRICE;
-    private static final int EXPIRE_DATE = AVERAGE_PRICE + Integer.BYTES;
+    private static final int IS_POST_ONLY = REQUEST_FIELD_SET + 1;
+    private static final int EXPIRE_DATE = AVERAGE_PRICE;
     private static final int RANGE_BEGIN = CL_ORD_ID;
     private static final int RANGE_END = ORIG_CL_ORD_ID;
 

@@ -1,12 +1,13 @@
 package io.holdfast.marketdata.builder;
 
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.TickTable;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** One call of a {@link io.holdfast.protocol.BookListener}, on its way between two event loops. Each type uses some of the fields. */
 final class BookEvent {
-    static final int MAX_LENGTH = 128;
+    static final int MAX_LENGTH = 640;
 
     static final byte BOOKS_DISCARDED = 1;
     static final byte SESSION_STARTED = 2;
@@ -42,7 +43,7 @@ final class BookEvent {
     private static final int IS_BUY_OFFSET = 37;
     private static final int IS_GOOD_TILL_CANCEL_OFFSET = 38;
     private static final int IDENTIFIERS_OFFSET = 40;
-    private static final int SYMBOL_OFFSET = IDENTIFIERS_OFFSET + InstrumentIdentifiers.ENCODED_LENGTH;
+    private static final int TICK_TABLE_OFFSET = IDENTIFIERS_OFFSET + InstrumentIdentifiers.ENCODED_LENGTH;
 
     byte type;
 
@@ -62,6 +63,7 @@ final class BookEvent {
     boolean isGoodTillCancel;
     String symbol = "";
     InstrumentIdentifiers identifiers = InstrumentIdentifiers.NONE;
+    TickTable tickTable = TickTable.NONE;
 
     /** Returns the length. */
     int encodeEvent(MutableDirectBuffer buffer) {
@@ -78,7 +80,11 @@ final class BookEvent {
             return IDENTIFIERS_OFFSET;
         }
         buffer.putBytes(IDENTIFIERS_OFFSET, identifiers.encodeBytes());
-        return SYMBOL_OFFSET + buffer.putStringUtf8(SYMBOL_OFFSET, symbol);
+        byte[] tickBytes = tickTable.encodeBytes();
+        buffer.putInt(TICK_TABLE_OFFSET, tickBytes.length);
+        buffer.putBytes(TICK_TABLE_OFFSET + Integer.BYTES, tickBytes);
+        int symbolOffset = TICK_TABLE_OFFSET + Integer.BYTES + tickBytes.length;
+        return symbolOffset + buffer.putStringUtf8(symbolOffset, symbol);
     }
 
     void decodeEvent(DirectBuffer buffer, int offset) {
@@ -95,7 +101,10 @@ final class BookEvent {
             byte[] identifierBytes = new byte[InstrumentIdentifiers.ENCODED_LENGTH];
             buffer.getBytes(offset + IDENTIFIERS_OFFSET, identifierBytes);
             identifiers = InstrumentIdentifiers.decodeBytes(identifierBytes);
-            symbol = buffer.getStringUtf8(offset + SYMBOL_OFFSET);
+            byte[] tickBytes = new byte[buffer.getInt(offset + TICK_TABLE_OFFSET)];
+            buffer.getBytes(offset + TICK_TABLE_OFFSET + Integer.BYTES, tickBytes);
+            tickTable = TickTable.decodeBytes(tickBytes);
+            symbol = buffer.getStringUtf8(offset + TICK_TABLE_OFFSET + Integer.BYTES + tickBytes.length);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.holdfast.marketdata.builder;
 import io.holdfast.platform.ring.MessageRing;
 import io.holdfast.protocol.BookListener;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.TickTable;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The engine loop's end of the ring to the {@link FeedBuilder}. */
@@ -48,7 +49,13 @@ public final class BookEventWriter implements BookListener {
 
     @Override
     public void onInstrumentDefined(
-            int instrumentId, String symbol, long tickSize, long lotSize, InstrumentIdentifiers identifiers) {
+            int instrumentId,
+            String symbol,
+            long tickSize,
+            long lotSize,
+            InstrumentIdentifiers identifiers,
+            TickTable tickTable) {
+        event.tickTable = tickTable;
         event.identifiers = identifiers;
         event.instrumentId = instrumentId;
         event.symbol = symbol;

@@ -184,6 +184,7 @@ public final class FeedBuilder {
                 event.price,
                 event.value,
                 event.identifiers,
+                event.tickTable,
                 previous == null ? TradingPhase.CLOSED : previous.phase());
         instruments.put(instrument.id(), instrument);
         encoder.encodeDefinition(instrument);

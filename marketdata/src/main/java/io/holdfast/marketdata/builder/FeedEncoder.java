@@ -72,6 +72,7 @@ final class FeedEncoder {
     }
 
     void encodeDefinition(ListedInstrument instrument) {
+        byte[] tickTable = instrument.tickTable().encodeBytes();
         heldLength = new InstrumentDefinedEncoder()
                 .wrapAndApplyHeader(claimBuffer(), 0, header)
                 .instrumentId(instrument.id())
@@ -81,6 +82,7 @@ final class FeedEncoder {
                 .currency(instrument.identifiers().currency())
                 .mic(instrument.identifiers().mic())
                 .symbol(instrument.symbol())
+                .putTickTable(tickTable, 0, tickTable.length)
                 .limit();
     }
 

@@ -10,7 +10,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** Accesses the fields that every message of the schema has. {@code offset} is that of the message's header. */
 public final class FeedMessages {
-    public static final int MAX_LENGTH = 128;
+    public static final int MAX_LENGTH = 512;
     public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
 
     private static final int FLAGS_OFFSET = HEADER_LENGTH + OrderAddedDecoder.flagsEncodingOffset();

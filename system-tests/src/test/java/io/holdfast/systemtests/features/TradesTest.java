@@ -2,18 +2,23 @@ package io.holdfast.systemtests.features;
 
 import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static io.holdfast.systemtests.fixture.Orders.formatBuy;
+import static io.holdfast.systemtests.fixture.Orders.formatReplace;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static io.holdfast.systemtests.fixture.Orders.formatStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.FeedEntry;
+import io.holdfast.marketdata.sbe.InstrumentDefinedDecoder;
 import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
+import io.holdfast.protocol.TickTable;
 import io.holdfast.systemtests.clients.QuickFixJavaEngine;
 import io.holdfast.systemtests.clients.StockEngine;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -187,10 +192,10 @@ class TradesTest {
             buyer.expectResponse(formatBuy("I", symbol, 1, "9") + "|59=6|432=20990230", "150=8|103=11");
             buyer.expectResponse(formatBuy("T", symbol, 10, "10") + today, "150=0" + today);
             buyer.expectResponse(formatBuy("L", symbol, 10, "9") + later, "150=0" + later);
-            String replace = "35=G|41=L|54=1|40=2|38=5|44=9|55=" + symbol;
-            buyer.expectResponse(replace + "|11=L1" + today, "35=9");
-            buyer.expectResponse(replace + "|11=L2|59=1", "35=9");
-            buyer.expectResponse(replace + "|11=L3", "150=5" + later);
+
+            buyer.expectResponse(formatReplace("L1", "L", symbol, 5, "9") + today, "35=9");
+            buyer.expectResponse(formatReplace("L2", "L", symbol, 5, "9") + "|59=1", "35=9");
+            buyer.expectResponse(formatReplace("L3", "L", symbol, 5, "9"), "150=5" + later);
             cluster.getNodes().killNode(cluster.findLeader());
             assertThat(runCommand(cluster, "orders", "list", "--symbol", symbol).assertExitCode(0))
                     .contains("good_till_date " + date);
@@ -204,9 +209,48 @@ class TradesTest {
             assertThat(runCommand(cluster, "export", "orders", "--date", date.toString())
                             .assertExitCode(0)
                             .lines())
-                    .anyMatch(
-                            line -> line.contains(",T,") && line.contains(",C,") && line.contains(",good_till_date,"));
+                    .anyMatch(line -> line.matches(".*end_of_day.,.T.,.*good_till_date.*432=.*"));
         }
+    }
+
+    @Test
+    void splitAndNewTickTableCancelRestingOrdersAcrossLeaderKill() throws Exception {
+        StockEngine broker = startEngine(cluster.addSession());
+        FeedEntry feed = cluster.getNodes().getClusterFile().readFeeds().getFirst();
+        try (NassauFeedReader orders = new NassauFeedReader(feed, 0)) {
+            broker.expectResponse(formatBuy("A", symbol, 1, "52") + "|59=1", "150=0");
+            cluster.getNodes().killNode(cluster.findLeader());
+
+            assertThat(runCommand(
+                                    cluster,
+                                    "instruments",
+                                    "adjust",
+                                    symbol,
+                                    "--set",
+                                    "reference_price=50",
+                                    "--set",
+                                    "tick_table=10:0.05 50:0.1",
+                                    "--reason",
+                                    "2:1 split")
+                            .assertExitCode(0))
+                    .contains("Cancelled orders: 1");
+
+            broker.expectMessage("11=A|150=4|58=Cancelled for a corporate action or a change of the tick size");
+            broker.expectResponse(formatBuy("B", symbol, 1, "50.05"), "150=8");
+            broker.expectResponse(formatBuy("C", symbol, 1, "49.95"), "150=0");
+            InstrumentDefinedDecoder definition = new InstrumentDefinedDecoder()
+                    .wrapAndApplyHeader(
+                            orders.readMessages(3).getLast(), 0, new io.holdfast.marketdata.sbe.MessageHeaderDecoder());
+            assertThat(definition.symbol()).isEqualTo(symbol);
+            assertThat(definition.tickTableLength()).isEqualTo(2 * TickTable.ROW_LENGTH);
+            assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))
+                    .contains("2:1 split", "reference_price=0 -> tick_size=0.01 10:0.05 50:0.1");
+        }
+        Path instrumentsFile = cluster.getNodes().getClusterFile().instrumentsPath();
+        Files.writeString(instrumentsFile, Files.readString(instrumentsFile).replace("10:0.05", "10:0.1"));
+        assertThat(runCommand(cluster, "apply-config").assertExitCode(4)).contains("--cancel-orders");
+        runCommand(cluster, "apply-config", "--cancel-orders").assertExitCode(0);
+        broker.expectMessage("11=C|150=4");
     }
 
     @Test

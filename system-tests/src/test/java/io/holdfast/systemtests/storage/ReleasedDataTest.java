@@ -181,8 +181,14 @@ class ReleasedDataTest {
                     .isNotEmpty()
                     .containsExactlyElementsOf(recorded.parseJsonLines().stream()
                             .map(row -> clearUnsentTerms((ObjectNode) row))
+                            .map(row -> addLaterColumns((ObjectNode) row))
                             .toList());
         }
+    }
+
+    /** Those releases had no trade cancels, and stored neither the aggressor nor the trade date. */
+    private static JsonNode addLaterColumns(ObjectNode row) {
+        return row.put("exec_ref_id", 0).putNull("aggressor").putNull("trade_date");
     }
 
     /** Those releases exported the zero value of a term that a report does not have. */

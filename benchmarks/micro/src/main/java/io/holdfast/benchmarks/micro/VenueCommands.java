@@ -57,7 +57,10 @@ final class VenueCommands {
                 .minPrice(TICK_SIZE)
                 .maxPrice(LIMIT * TICK_SIZE)
                 .maxQuantity(LIMIT)
+                .cancelsOrders(Flag.FALSE)
                 .symbol(getSymbol(index))
+                .putTickTable(new byte[0], 0, 0)
+                .reason("")
                 .limit());
     }
 

@@ -11,6 +11,7 @@ import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -39,6 +40,7 @@ public final class Instruments {
     private final PriceLevels levels;
     private final PriceBands bands;
     private final StaticBands staticBands;
+    private final TickTables tickTables;
     private final AuctionTable auctions;
     private final ActiveVersion version;
     private final Consumer<Instrument> listener;
@@ -56,6 +58,7 @@ public final class Instruments {
         this.auctions = auctions;
         this.bands = bands;
         this.staticBands = new StaticBands(memory);
+        this.tickTables = new TickTables(memory);
         this.version = new ActiveVersion(memory);
         this.listener = listener;
         this.records = new RecordPool(memory, "matching.instruments", RECORD_SIZE);
@@ -134,6 +137,7 @@ public final class Instruments {
                 || definition.symbolLength() != symbol.getLength()
                 || !hasValidLimits(definition)
                 || !hasValidBand(definition)
+                || !decodeTickTable(definition).isValidFor(definition.tickSize())
                 || !StaticBands.isValidDefinition(definition)) {
             return DefinitionConflict.INVALID;
         }
@@ -143,12 +147,19 @@ public final class Instruments {
                     ? DefinitionConflict.CAPACITY
                     : DefinitionConflict.NONE;
         }
-        // Level keys are in ticks.
+        // Level keys are in ticks, and a resting price must stay valid.
         return !isImported(definition, existing)
-                        && definition.tickSize() != existing.tickSize()
+                        && (definition.tickSize() != existing.tickSize()
+                                || !decodeTickTable(definition).equals(existing.tickTable()))
+                        && !cancelsOrders(definition)
                         && hasRestingOrders(existing)
                 ? DefinitionConflict.TICK_SIZE_WITH_ORDERS
                 : DefinitionConflict.NONE;
+    }
+
+    /** Tells whether the instrument's open orders must be cancelled before {@code definition} is applied. */
+    public boolean cancelsOrders(DefineInstrumentDecoder definition) {
+        return definition.cancelsOrdersRaw() == Flag.TRUE.value() && version.isAtLeast(ClusterVersion.V5);
     }
 
     public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
@@ -203,7 +214,13 @@ public final class Instruments {
                 .isReferencePriceCarriedOver(Messages.toFlag(bands.isCarriedOver(index)))
                 .auctionKind(auctions.getKind(index))
                 .auctionEndTimeNs(auctions.getEndTimeNs(index))
+                .cancelsOrders(Flag.FALSE)
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
+        instrument.tickTable().encodeField(encoder).reason("");
+    }
+
+    private TickTable decodeTickTable(DefineInstrumentDecoder definition) {
+        return version.isAtLeast(ClusterVersion.V5) ? TickTable.decodeField(definition) : TickTable.NONE;
     }
 
     private static Text decodeSymbol(DefineInstrumentDecoder definition) {
@@ -259,6 +276,7 @@ public final class Instruments {
             records.putLong(index, FILE_FINGERPRINT, definition.fileFingerprint());
         }
         records.putLong(index, TICK_SIZE, definition.tickSize());
+        tickTables.storeTable(index, decodeTickTable(definition));
         records.putLong(index, LOT_SIZE, definition.lotSize());
         records.putLong(index, MIN_PRICE, definition.minPrice());
         records.putLong(index, MAX_PRICE, definition.maxPrice());
@@ -300,7 +318,8 @@ public final class Instruments {
                 bands.getBasisPoints(index),
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK),
-                identifierIndex.loadIdentifiers(index));
+                identifierIndex.loadIdentifiers(index),
+                tickTables.loadTable(index));
         symbols.putInstrument(instrument);
         identifierIndex.indexInstrument(instrument);
         listener.accept(instrument);

@@ -93,7 +93,7 @@ public final class PriceBands {
     static long computeLimit(Instrument instrument, long referencePrice, int basisPoints, boolean isBuy) {
         long tickSize = instrument.tickSize();
         long width = Math.max(
-                tickSize,
+                instrument.getTickSizeAt(referencePrice),
                 referencePrice / Messages.MAX_BAND_BASIS_POINTS * basisPoints
                         + referencePrice
                                 % Messages.MAX_BAND_BASIS_POINTS

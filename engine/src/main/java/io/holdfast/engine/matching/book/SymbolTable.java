@@ -4,6 +4,7 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextMap;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.TickTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ final class SymbolTable {
 
     /** The length is a power of two. Index 0 holds a placeholder, so that {@code RequestGroup.readInstruments} needs no test. */
     private Instrument[] instruments = {
-        new Instrument(0, new Text(), 0, 1, 1, 0, 0, 0, true, false, 0, 0, 0, InstrumentIdentifiers.NONE)
+        new Instrument(
+                0, new Text(), 0, 1, 1, 0, 0, 0, true, false, 0, 0, 0, InstrumentIdentifiers.NONE, TickTable.NONE)
     };
 
     /** The indexes of the instruments whose symbol a later one has too. See {@link SymbolLoss}. */

@@ -225,7 +225,8 @@ public final class BookEvents {
                     instrument.symbol().toString(),
                     instrument.tickSize(),
                     instrument.lotSize(),
-                    instrument.identifiers());
+                    instrument.identifiers(),
+                    instrument.tickTable());
         }
     }
 

@@ -3,6 +3,7 @@ package io.holdfast.engine.matching.order;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.MarketStatus;
+import io.holdfast.protocol.TickTable;
 
 /** An instrument's definition and its two books in {@code PriceLevels}. Indexes start at 1; 0 stands for none. */
 public record Instrument(
@@ -19,13 +20,17 @@ public record Instrument(
         int bandBasisPoints,
         int bidBook,
         int askBook,
-        InstrumentIdentifiers identifiers) {
+        InstrumentIdentifiers identifiers,
+        TickTable tickTable) {
 
     public static final long MARKET_ORDER_KEY = 0;
 
     /** Tells whether a SecurityList or the feed's definition would show a difference to {@code other}. */
     public boolean isListedLike(Instrument other) {
-        return tickSize == other.tickSize && lotSize == other.lotSize && identifiers.equals(other.identifiers);
+        return tickSize == other.tickSize
+                && tickTable.equals(other.tickTable)
+                && lotSize == other.lotSize
+                && identifiers.equals(other.identifiers);
     }
 
     public Instrument withPhase(boolean isHalted, boolean hasAuction) {
@@ -43,7 +48,8 @@ public record Instrument(
                 bandBasisPoints,
                 bidBook,
                 askBook,
-                identifiers);
+                identifiers,
+                tickTable);
     }
 
     /** Returns a state of {@link MarketStatus}. An auction's book may be crossed, so it outlasts the opening hours. */
@@ -79,8 +85,12 @@ public record Instrument(
         return isBuy ? Long.MAX_VALUE - ticks : ticks;
     }
 
+    public long getTickSizeAt(long price) {
+        return tickTable.findTickSize(price, tickSize);
+    }
+
     public boolean isValidPrice(long price) {
-        return price > 0 && price >= minPrice && price <= maxPrice && price % tickSize == 0;
+        return price > 0 && price >= minPrice && price <= maxPrice && price % getTickSizeAt(price) == 0;
     }
 
     public boolean isValidQuantity(long quantity) {

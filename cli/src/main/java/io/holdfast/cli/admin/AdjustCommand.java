@@ -1,0 +1,79 @@
+package io.holdfast.cli.admin;
+
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.control.CommandException;
+import io.holdfast.control.Output.Row;
+import io.holdfast.control.operator.OperatorClient;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.control.operator.RowEditor;
+import io.holdfast.platform.FileStatus;
+import io.holdfast.protocol.ClusterVersion;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code holdfast instruments adjust}. Like the other changes, it is committed first, and then written to instruments.csv if that is here. */
+@Command(
+        name = "adjust",
+        description =
+                "For a corporate action or a new tick size: cancel an instrument's orders and change its columns, at once.")
+final class AdjustCommand extends AdminCommand {
+    @Parameters(paramLabel = "SYMBOL", description = "The instrument's symbol.")
+    private String symbol = "";
+
+    @Option(
+            names = "--set",
+            paramLabel = "COLUMN=VALUE",
+            description = "A column of instruments.csv, such as reference_price.")
+    private Map<String, String> columns = Map.of();
+
+    @Mixin
+    private final ReasonOption reasonOption = new ReasonOption();
+
+    @Override
+    boolean needsConfigLock() {
+        return true;
+    }
+
+    @Override
+    void runCommand(ClusterFile file, OperatorClient client) {
+        String reason = reasonOption.getReason();
+        if (columns.containsKey("symbol") || columns.containsKey("halted")) {
+            throw new IllegalArgumentException("--set cannot change symbol or halted");
+        }
+        client.queryLeader().requireVersion(ClusterVersion.V5, "instruments adjust");
+        long cancelledCount = RowEditor.commitEdit(file, client, "the adjustment of " + symbol, leader -> {
+            InstrumentDefinition instrument = applyColumns(client.listInstruments(leader));
+            return new RowEditor.Edit(
+                    Requests.encodeDefinition((buffer, offset) -> instrument.encodeAdjustment(
+                            buffer, offset, columns.containsKey("reference_price"), reason)),
+                    () -> writeColumns(file, instrument));
+        });
+        output.printResult(
+                "Adjusted " + symbol + ". Cancelled orders: " + cancelledCount + ".",
+                new Row().addValue("symbol", symbol).addValue("cancelled_orders", cancelledCount));
+    }
+
+    private InstrumentDefinition applyColumns(List<InstrumentDefinition> instruments) {
+        Map<String, String> row = new LinkedHashMap<>(InstrumentsFile.toRow(instruments.stream()
+                .filter(instrument -> instrument.symbol().equals(symbol))
+                .findFirst()
+                .orElseThrow(() ->
+                        new CommandException(CommandException.REFUSED, "there is no instrument '" + symbol + "'"))));
+        row.putAll(columns);
+        return InstrumentsFile.parseRow(row);
+    }
+
+    private void writeColumns(ClusterFile file, InstrumentDefinition instrument) {
+        if (FileStatus.isPresent(file.instrumentsPath())) {
+            columns.keySet()
+                    .forEach(column -> InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), column));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.holdfast.simulation;
+
+import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.InstrumentDefinition;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** In a quarter of the seeds the operator gives instruments a tick table and takes it away, which cancels their orders. */
+final class AdjustmentFeature implements MarketFeature {
+    private final RandomGenerator random;
+    private boolean isFinished;
+
+    AdjustmentFeature(RandomGenerator random) {
+        this.random = random;
+    }
+
+    @Override
+    public void scheduleCommands(Simulation simulation) {
+        for (int count = random.nextInt(4) == 0 ? random.nextInt(1, 5) : 0; count > 0; count--) {
+            simulation.simulator.schedule(
+                    random.nextLong(simulation.load.duration().toNanos()), () -> adjustInstrument(simulation));
+        }
+    }
+
+    @Override
+    public void finishCommands(Simulation simulation) {
+        isFinished = true;
+    }
+
+    private void adjustInstrument(Simulation simulation) {
+        if (isFinished) {
+            return;
+        }
+        ClusterConfig config = simulation.plan.config();
+        InstrumentDefinition old = Draws.drawValue(random, config.instruments());
+        TickTable table = random.nextBoolean()
+                ? TickTable.NONE
+                : new TickTable(List.of(new TickTable.Row(100 * Messages.PRICE_SCALE, 2 * old.tickSize())));
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[InstrumentDefinition.MAX_ENCODED_LENGTH]);
+        int length = new InstrumentDefinition(
+                        old.symbol(),
+                        old.tickSize(),
+                        old.lotSize(),
+                        old.minPrice(),
+                        old.maxPrice(),
+                        old.maxQuantity(),
+                        old.halted(),
+                        old.band(),
+                        old.identifiers(),
+                        table)
+                .encodeAdjustment(buffer, 0, /* resetsReferencePrice= */ false, "simulation");
+        config.sessions()
+                .forEach(session -> simulation.declaredFaults.firstOperatorCancelNsByFirm.merge(
+                        session.firm(), simulation.getBrokerTimeNs(), Math::min));
+        simulation
+                .cluster
+                .findLeader()
+                .ifPresent(leader -> SimulatedOperator.commitCommand(
+                        simulation.simulator, leader, new UnsafeBuffer(buffer, 0, length), () -> {}));
+    }
+}
