@@ -129,6 +129,7 @@ public final class NodeCommands {
             ClusterConfig config = faults.decorateConfig(file.config().withKeySource(createKeySource(file)));
             file.requireLearners();
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.LEARNER, "learner-" + learnerId);
+            AddressSpaceHolder.startHolding();
             SubscriberReloader subscribers = SubscriberReloader.startReloading(file.getSubscribersPath());
             ClassPreloader.loadModules(List.of(
                     Environment.class,
