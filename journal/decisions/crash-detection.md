@@ -24,6 +24,8 @@ A JVM with ZGC, 1.5 GB off the heap in huge pages and 15 more threads was killed
 The child runs `fgetc_unlocked` on an unbuffered stream, because `clone` calls a function with one argument, and there is no native code.
 `fgetc` would hold the stream's lock, for which `exit` waits.
 
+Learners have one too, for their subscribers.
+
 ## Costs
 
 - `ps` shows a second process with the matcher's command line and resident size.

@@ -65,3 +65,21 @@ because a state between two parts would be none that the book had.
 
 A ResendRequest is gap-filled and ends the subscriptions with a reject. Continuing them would leave the subscriber with wrong
 levels.
+
+## The builder's cache misses
+
+A profile at 100,000 requests/s on a busy machine had the learner's engine at 49% of a core, the builder at 36% and the FIX port at 43%. Four fifths of the builder's
+samples were in its hash maps and linked records. It now reads ahead for 64 events at a time. With 2 million orders and alternating removals and adds, an event took
+1,440 to 2,580 ns of CPU before (median 2,100) and 1,130 to 1,450 ns after (median 1,310), in four alternating runs of three rounds. The subscriber that verifies
+the books took 58% of a core there, so it may fall behind at three times the rate; it is not timed.
+
+## A learner's death
+
+The silence at a kill was 243 and 270 ms when the learner had subscribers, and a few ms when they had all moved before. The cause is the [kernel's order of exit](crash-detection.md),
+and a learner now has the same remedy as a matcher. A pause or a dead host still cost the client's timeout of a second.
+
+| option | result |
+| --- | --- |
+| A timeout of 150 ms | Every stall of a busy host is a disconnect. |
+| Always two connections | Doubles the traffic and the learners' writes. |
+| **Heartbeats after 50 ms, and a second login after 100 ms of silence** | Chosen. The first learner to answer is kept, so a false alarm costs one login. |

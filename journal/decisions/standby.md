@@ -43,4 +43,14 @@ On a busy shared machine, with three matchers on each side, 300,000 resting orde
 | From the kill of the whole venue to gateways that accept Logons | 16 s |
 | From the last entry that survived to the kill | Under 10 ms |
 
-The learner was on the same machine. Neither a distance of 20 ms nor a day's state is measured.
+The learner was on the same machine. `benchmarks/standby.sh` puts it and the spare nodes in a second network namespace, with a round trip of 20 ms.
+On the same busy machine, with 400 sessions, 300,000 resting orders and 10,000 requests/s:
+
+| figure | value |
+| --- | --- |
+| The learner's lag, 100 samples in each of two runs | Median 38 and 40 ms, maximum 115 and 64 ms |
+| From the last entry that survived to the loss of the link | About 10 ms |
+| From the loss to a confirmed cancel at a spare gateway | 13.2 s |
+| Sessions with a boundary | All 401 |
+
+The first run's promotion failed through a fault of the script, which removed the standby's address. A day's state is not measured.

@@ -45,6 +45,7 @@ public final class FeedBuilder {
     private final MessageRing.Reader reader;
     private final MessageQueue events = new MessageQueue();
     private final BookEvent event = new BookEvent();
+    private final OrderPrefetcher prefetcher = new OrderPrefetcher();
     private final FeedEncoder encoder = new FeedEncoder(this::publishMessage);
     private final Map<Integer, ListedInstrument> instruments = new LinkedHashMap<>();
 
@@ -56,6 +57,7 @@ public final class FeedBuilder {
     private String session = "";
     private long messageCount;
     private int day;
+    private int prefetchedCount;
     private long currentAsOfNs = Long.MIN_VALUE;
 
     /** {@code ring} is that of a {@link BookEventWriter}. */
@@ -83,11 +85,15 @@ public final class FeedBuilder {
         }
         int stepCount = 0;
         for (; stepCount < MAX_STEP_COUNT && !events.isEmpty(); stepCount++) {
+            if (prefetchedCount == 0) {
+                prefetchedCount = prefetcher.prefetchEvents(events, orders);
+            }
             event.decodeEvent(events.getBuffer(), events.getFirstOffset());
             if (cancelledOrderIds.isEmpty()
                     || event.type == BookEvent.ORDERS_CANCELLED
                     || event.type == BookEvent.CURRENT_AS_OF) {
                 events.removeFirst();
+                prefetchedCount--;
                 applyEvent();
             } else {
                 int sortedCount = cancelledOrderIds.sortNextRun();

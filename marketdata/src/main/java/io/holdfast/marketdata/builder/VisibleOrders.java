@@ -49,6 +49,12 @@ final class VisibleOrders {
         return (int) getIdMap(orderId).get(orderId);
     }
 
+    /** Returns the latest order of the session in that scope, or NO_SLOT. */
+    int findScopeHead(int sessionId, int scope) {
+        Int2IntHashMap heads = scopeHeadsBySession.get(sessionId);
+        return heads == null ? NO_SLOT : heads.get(scope);
+    }
+
     /** Returns the order's slot. */
     int addOrder(long orderId, int sessionId, int scope, long price, int quantity) {
         int slot = allocateSlot();
