@@ -21,16 +21,8 @@ public final class SegmentCompressor {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCompressor.class);
     private static final String TEMPORARY_PATH = SegmentFormat.DIRECTORY + "/compression.tmp";
 
-    /**
-     * The steps, which read each segment and then its new file, are paced to take the whole backlog in this time. So their rate follows
-     * that of the reports. All matchers fill a segment at once, and a higher rate would load their cores and disks in bursts.
-     */
-    private static final long BACKLOG_SECONDS = 2;
-
-    private static final long MIN_BYTES_PER_SECOND = 32 << 20;
-
-    /** For each waiting segment once there are several, because the disk budget reserves room for one. */
-    private static final long CATCH_UP_BYTES_PER_SECOND = 128 << 20;
+    /** Of the steps, which read each segment and then its new file. It is multiplied by the number of waiting segments. */
+    private static final long BYTES_PER_SECOND = 128 << 20;
 
     private static final long RETRY_DELAY_NS = 1_000_000_000;
     private static final int MAX_SLICES_PER_STEP = 8;
@@ -77,7 +69,7 @@ public final class SegmentCompressor {
         this.deletionWorker = deletionWorker;
         this.runAfterReads = runAfterReads;
         this.requestSnapshot = requestSnapshot;
-        pacer = new IoPacer(environment, MIN_BYTES_PER_SECOND);
+        pacer = new IoPacer(environment, BYTES_PER_SECOND);
         stepSize =
                 config.writeSize() * Math.clamp(config.segmentSize() / config.writeSize() / 2, 1, MAX_SLICES_PER_STEP);
         scanner = new SegmentScanner(disk, config);
@@ -106,23 +98,12 @@ public final class SegmentCompressor {
             compression = findCompression(store, nowNs);
         }
         if (compression != null) {
-            pacer.onTransferred(stepSize * MIN_BYTES_PER_SECOND / computeBytesPerSecond(store, compression), nowNs);
+            pacer.onTransferred(stepSize / (store.countCompressibleSegments() - compression.segmentIndex), nowNs);
             compression.startNs = nowNs;
             isTaskRunning = true;
             worker.submit(compression);
         }
         return 1;
-    }
-
-    private long computeBytesPerSecond(ReportStore current, Compression running) {
-        long waitingCount = current.countCompressibleSegments() - running.segmentIndex;
-        if (waitingCount > 1) {
-            return waitingCount * CATCH_UP_BYTES_PER_SECOND;
-        }
-        long doneSize =
-                running.segmentIndex * config.segmentSize() + (running.compressedSize + running.verifiedSize) / 2;
-        return Math.max(
-                MIN_BYTES_PER_SECOND, 2 * (current.getSegments().getEndPosition() - doneSize) / BACKLOG_SECONDS);
     }
 
     private @Nullable Compression findCompression(ReportStore current, long nowNs) {
