@@ -16,14 +16,18 @@ import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** A new cluster in a directory of its own. Closing it, or the end of this process, removes its processes and data. */
@@ -167,8 +171,22 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Returns the regular files below the data directory of {@code node}, sorted. */
     public List<Path> listDataFiles(NodeId node) {
-        try (Stream<Path> paths = Files.walk(nodes.getDataDirectory(node))) {
-            return paths.filter(FileStatus::isRegularFile).sorted().toList();
+        List<Path> paths = new ArrayList<>();
+        try {
+            Files.walkFileTree(nodes.getDataDirectory(node), new SimpleFileVisitor<>() {
+                @Override
+                public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+                    paths.add(path);
+                    return FileVisitResult.CONTINUE;
+                }
+
+                /** A running node may have deleted the file since its directory was listed. */
+                @Override
+                public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
+                    return e instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(path, e);
+                }
+            });
+            return paths.stream().filter(FileStatus::isRegularFile).sorted().toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list the files of " + node + ": " + e, e);
         }
