@@ -79,16 +79,12 @@ The guess was 150 to 200 ns a request, partly regained from a smaller state. It 
 | The second row above | 30% | 9% | No read of the empty table of positions, and none of a shard's last slot at each insertion |
 | 2d76ecce | 28% | 6%, without their prefetch | A growth prefetches its pages, and an amendment of an open order skips the lookup of its OrigClOrdID |
 
-No single part is left to remove: the walk of the finished list takes 7%, the index's insertions and growth 9%, and freeing 5%. Two designs remain untried:
-
-- Give the index to the index stage, which would take its lookups, insertions and growth off the match thread.
-- Let the leader log that eviction pauses during a burst. A fixed request rate in the rules would do the same, but suits only one machine.
+No single part was left to remove: the walk of the finished list took 7%, the index's insertions and growth 9%, and freeing 5%.
+[What eviction costs](eviction-cost.md) has the later steps.
 
 Memory is 12 to 14 bytes a request by calculation, against a target of 10: about 10 for a ClOrdID, 4 for an OrderID and 16 for a block.
 
-Two runs of `bench matcher-day --matchers 1 --rate 450000`, of 100 million requests and of 24 million with UUIDs, were stopped after 430 s and 170 s
-without figures. That rate is about the engine's whole capacity; the cause was not examined. So the index's load time, which runs on one thread, is
-unmeasured for a large day.
+The index loads on one thread. A restart after 50 million requests took 15.5 s with its replay; the load was not timed apart.
 
 ## Charging the reads
 
