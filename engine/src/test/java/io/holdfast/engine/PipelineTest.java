@@ -10,6 +10,9 @@ import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.SnapshotCheck;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SetEvictionLevelEncoder;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +56,34 @@ class PipelineTest {
 
         assertThat(evicting.get(REPORT_BYTES_RESULT)).isEqualTo(keeping.get(REPORT_BYTES_RESULT));
         assertThat(evicting.get(CL_ORD_ID_COUNT_RESULT)).isLessThan(keeping.get(CL_ORD_ID_COUNT_RESULT));
+    }
+
+    /** The replay from the snapshot must also find the level that was logged before it. */
+    @Test
+    void aLoggedEvictionLevelChangesOnlyWhatIsEvicted() {
+        List<byte[]> entries = new RandomLog(1, 800).entries;
+        List<byte[]> deferringEntries = new ArrayList<>(entries);
+        for (int index = 10; index < entries.size(); index += 50) {
+            int level = index / 50 % 2;
+            byte[] command = TestMessages.encodeItems(TestMessages.encodeMessage(buffer -> new SetEvictionLevelEncoder()
+                    .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                    .level(level)
+                    .limit()));
+            deferringEntries.set(
+                    index,
+                    ByteBuffer.allocate(command.length + entries.get(index).length)
+                            .put(command)
+                            .put(entries.get(index))
+                            .array());
+        }
+        EngineConfig config = EngineConfig.forSimulation().withHistory(HistoryConfig.SMALL);
+
+        List<Long> deferring = runOnSimulator(deferringEntries, config, 1);
+        List<Long> evicting = runOnSimulator(entries, config, 1);
+
+        assertThat(deferring).isEqualTo(runOnSimulator(deferringEntries, config.withPipeline(NO_LOOKAHEAD), 0));
+        assertThat(deferring.get(REPORT_BYTES_RESULT)).isEqualTo(evicting.get(REPORT_BYTES_RESULT));
+        assertThat(deferring.get(CL_ORD_ID_COUNT_RESULT)).isGreaterThan(evicting.get(CL_ORD_ID_COUNT_RESULT));
     }
 
     /** Small groups make many hand-offs, few idle polls many wake-ups, and the largest ring outdated candidates. */
