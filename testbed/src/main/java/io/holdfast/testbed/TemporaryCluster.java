@@ -180,7 +180,7 @@ public final class TemporaryCluster implements AutoCloseable {
                     return FileVisitResult.CONTINUE;
                 }
 
-                /** A running node may have deleted the file since its directory was listed. */
+                // A running node may have deleted the file since its directory was listed.
                 @Override
                 public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
                     return e instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(path, e);
