@@ -78,3 +78,20 @@ only then promises the shorter interval.
 
 That is one run each on one machine, before the matcher had three threads; the run at 3 ms was invalid. The jitter decides
 below 5 ms, so that is the default.
+
+## A minimum of 8 ms
+
+A crash is now [detected without the timeout](crash-detection.md), so the minimum decides only pauses and partitions. These are single runs at 150,000
+requests/s on one machine, of different commits, so they are an indication only.
+
+| minimum, ms | steal time, % | elections for silence without a fault | in, s | detection of a pause, ms |
+| --- | --- | --- | --- | --- |
+| 3 | 3.2 | 3 | 30 | |
+| 3 | 2.3 | 14 | 124 | 7.5 |
+| 8 | 1.2 | 1 | 30 | |
+| 8 | 1.4 | 0 | 30 | |
+| 8 | 0.5 | 4 | 42 | |
+| 8 | 1.6 | 0 | 27 | |
+| 8 | 0.2 | 2 | 73 | 7.7 |
+
+That is 6.6 a minute against 2.1. The jitter had already kept the timeout near 8 ms on the noisier host; on a quiet one, detection took 5.5.

@@ -53,6 +53,31 @@ at its maximum for as long as the outage lasted.
 from 3 to between 42 and 66 ms, and brokers waited up to 179 ms: more than for the failover itself. With 128 KiB per round trip
 on top of the live entries, the run's p99.9 went from 93 to 60 ms.
 
+## The transfer before a snapshot stays
+
+Images are now bounded, so the leader might have written its own, which would remove a rule and three leader changes a minute. Both ran at 150,000 requests/s
+on one machine, once each. The variant ignores the rule in `SnapshotTurns.awaitTransfer`, and scans 128 pages a step instead of 512.
+
+| the leader's snapshot | order history | worst wait around it, ms | refusals |
+| --- | --- | --- | --- |
+| After a transfer, on a host that had released the core sets | Off | 74 | 0 |
+| In place, likewise; the process's first | Off | 191 | 0 |
+| In place, with the core sets | On | 567 | 193,085 in that run, some at its end without a snapshot |
+| A follower's snapshot in that run, for comparison | On | 12 to 55 | |
+
+The flight recorder showed the time between commit and apply, and no single long step. Copy-on-write adds to an engine that the bursts of 300,000
+requests/s already saturate. So ten quiet minutes keep about one transfer per snapshot cycle. Only a leader that adopts a follower's image would
+remove them, and that was not built.
+
+For the same reason a member that writes a snapshot now ranks as unfit in an election. Before, the successor won for up to 50 ms after it had started one.
+Among due followers the oldest snapshot is now first. While releases are mixed, the two orders can make two followers wait for each other, for at most the usual 60 s.
+
+## Saturated links
+
+If every matcher's egress is saturated, the leadership still moves several times a second. By the code, which was not traced in a run: the gateways' admission
+window sees only the time from commit to apply, so requests queue in the leader's network until the delay passes even the largest margin. The first transfer is
+right, since one capped leader looks the same. The later ones would end if admission also bounded the time from append to commit.
+
 ## Tests that changed
 
 Four cases of `ElectionTest` asserted the old policy: a lower bound of 200 ms or 1 s before a handover, no handover by a

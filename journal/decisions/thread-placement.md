@@ -85,6 +85,12 @@ runnable threads includes those that queue on the three background cores, where 
 | Before, twice, with the order history off | 4 of 5 matchers | 4.0 and 3.3 | 1.2 and 1.4 |
 | After, with it on | None | 2.5 | 0.5 |
 
+With the sets kept, the background cores stay saturated, so two kinds of thread left them. Neither change was timed alone.
+
+- **The JVM's safepoint thread.** In 27 s the gateways had 47 safepoints over 2 ms, with a median of 6. In a log of a loaded machine the operation took 0.04 ms, and
+  the rest was reaching and leaving the safepoint. That thread now shares the log writers' cores.
+- **A recovering matcher,** whose compiler and loader would otherwise queue there.
+
 ## What is left
 
 A block trace showed the one disk busy for 85% of the time. About 38 requests a second took 1 to 5 ms, of every kind in

@@ -30,13 +30,14 @@ final class MatcherScenarios {
 
     private MatcherScenarios() {}
 
-    static void runHandover(Bench bench, Figures figures) {
+    /** Every other fault is a SIGTERM if {@code includesSigterm}, whose restart takes most of the run. */
+    static void runHandover(Bench bench, Figures figures, boolean includesSigterm) {
         int faultCount = bench.options.faultCount;
         OperatorClient client = bench.getCluster().getNodes().getClient();
         Measurement measurement = bench.measureLoad(figures, bench.planLoadForFaults(faultCount), steps -> {
             for (int index = 0; index < faultCount; index++) {
                 steps.runNoFaultSteps(HANDOVER_WINDOW);
-                if (index % 2 == 0) {
+                if (index % 2 == 0 || !includesSigterm) {
                     steps.runStep(TRANSFER, HANDOVER_WINDOW, () -> client.transferLeadership(null));
                 } else {
                     NodeId oldLeader = client.findLeader();
