@@ -37,6 +37,7 @@
       <validValue name="AUCTION">A</validValue>
       <validValue name="CONTINUOUS">T</validValue>
       <validValue name="HALTED">H</validValue>
+      <validValue name="DELISTED">D</validValue>
     </enum>
   </types>
 

@@ -127,6 +127,7 @@
       <validValue name="AUCTION_UNCROSSING" sinceVersion="5">49</validValue>
       <validValue name="IMMEDIATE_ORDER_IN_AUCTION" sinceVersion="5">50</validValue>
       <validValue name="POST_ONLY_WOULD_TRADE" sinceVersion="5">71</validValue>
+      <validValue name="INSTRUMENT_DELISTED" sinceVersion="5">74</validValue>
       <validValue name="INVALID_MAX_FLOOR" sinceVersion="5">72</validValue>
       <validValue name="ORDER_TERMS_MISMATCH" sinceVersion="5" description="A replace has another ExecInst or MaxFloor than its order">73</validValue>
       <validValue name="FIRM_SUSPENDED" sinceVersion="5">38</validValue>
@@ -484,6 +485,7 @@
     <field name="volatilityAuctionS" id="454" type="int32" sinceVersion="5"/>
     <field name="staticReferencePrice" id="455" type="int64" sinceVersion="5" description="Only in a listing"/>
     <field name="cancelsOrders" id="456" type="Flag" sinceVersion="5" description="The instrument's open orders are cancelled first"/>
+    <field name="delisted" id="467" type="Flag" sinceVersion="5" description="Implies halted and cancelsOrders"/>
     <data name="symbol" id="8" type="Text"/>
     <data name="tickTable" id="457" type="Payload" sinceVersion="5" description="As TickTable.java lays it out"/>
     <data name="reason" id="458" type="Text" sinceVersion="5" description="The operator's, for the history"/>

@@ -24,12 +24,18 @@ public record InstrumentDefinition(
         boolean halted,
         PriceBand band,
         InstrumentIdentifiers identifiers,
-        TickTable tickTable) {
+        TickTable tickTable,
+        boolean delisted) {
     public static final long DEFAULT_MAX_PRICE = 1_000_000 * Messages.PRICE_SCALE;
     public static final long DEFAULT_MAX_QUANTITY = 1_000_000;
 
     /** Upper bound on an encoded DefineInstrument. */
     public static final int MAX_ENCODED_LENGTH = 1024;
+
+    /** A delisted instrument is also halted. */
+    public InstrumentDefinition {
+        halted |= delisted;
+    }
 
     /** Creates a trading instrument whose lowest price is one tick. */
     public InstrumentDefinition(String symbol, long tickSize, long lotSize) {
@@ -56,7 +62,8 @@ public record InstrumentDefinition(
                 halted,
                 band,
                 InstrumentIdentifiers.NONE,
-                TickTable.NONE);
+                TickTable.NONE,
+                false);
     }
 
     /** Reads the DefineInstrument whose header is at {@code offset}. */
@@ -77,7 +84,8 @@ public record InstrumentDefinition(
                         Math.max(0, decoder.staticBandBasisPoints()),
                         Math.max(0, decoder.volatilityAuctionS())),
                 InstrumentIdentifiers.decodeFields(decoder),
-                TickTable.decodeField(decoder));
+                TickTable.decodeField(decoder),
+                decoder.delisted() == Flag.TRUE);
     }
 
     /** Writes a DefineInstrument with the fingerprint of this row, and returns its length, header included. */
@@ -126,6 +134,7 @@ public record InstrumentDefinition(
                 .auctionKind(AuctionKind.NONE)
                 .auctionEndTimeNs(0)
                 .cancelsOrders(cancelsOrders)
+                .delisted(Messages.toFlag(delisted))
                 .symbol(symbol);
         tickTable.encodeField(encoder).reason(reason);
         identifiers.encodeFields(encoder);
@@ -134,28 +143,69 @@ public record InstrumentDefinition(
 
     public InstrumentDefinition withSymbol(String newSymbol) {
         return new InstrumentDefinition(
-                newSymbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, identifiers, tickTable);
+                newSymbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                halted,
+                band,
+                identifiers,
+                tickTable,
+                delisted);
     }
 
     public InstrumentDefinition withHalted(boolean newHalted) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, newHalted, band, identifiers, tickTable);
+                symbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                newHalted,
+                band,
+                identifiers,
+                tickTable,
+                delisted);
     }
 
     public InstrumentDefinition withBand(PriceBand newBand) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, newBand, identifiers, tickTable);
+                symbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                halted,
+                newBand,
+                identifiers,
+                tickTable,
+                delisted);
     }
 
     public InstrumentDefinition withIdentifiers(InstrumentIdentifiers newIdentifiers) {
         return new InstrumentDefinition(
-                symbol, tickSize, lotSize, minPrice, maxPrice, maxQuantity, halted, band, newIdentifiers, tickTable);
+                symbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                halted,
+                band,
+                newIdentifiers,
+                tickTable,
+                delisted);
     }
 
     /** Returns the lowest cluster version that keeps every column. */
     public int getRequiredVersion() {
         boolean hasReferencePriceOnly = band.basisPoints() == 0 && band.referencePrice() != 0;
         return hasReferencePriceOnly
+                        || delisted
                         || band.staticBasisPoints() != 0
                         || !tickTable.equals(TickTable.NONE)
                         || !identifiers.equals(InstrumentIdentifiers.NONE)

@@ -106,6 +106,7 @@ public final class EngineWarmUp {
                 .currency("")
                 .mic("")
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Flag.FALSE)
                 .symbol(NAME)
                 .putTickTable(new byte[0], 0, 0)
                 .reason("")

@@ -81,6 +81,7 @@ final class TestMessages {
                 .maxPrice(1000 * Messages.PRICE_SCALE)
                 .maxQuantity(1000)
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Flag.FALSE)
                 .symbol(symbol)
                 .putTickTable(new byte[0], 0, 0)
                 .reason("")

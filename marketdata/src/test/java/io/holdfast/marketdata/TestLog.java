@@ -141,6 +141,7 @@ final class TestLog {
                 .currency("")
                 .mic("")
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Flag.FALSE)
                 .symbol(symbol)
                 .putTickTable(new byte[0], 0, 0)
                 .reason("")

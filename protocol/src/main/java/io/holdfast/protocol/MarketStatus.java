@@ -19,6 +19,7 @@ public final class MarketStatus {
     public static final byte CLOSED = 'c';
     public static final byte HALTED = 'h';
     public static final byte AUCTION = 'a';
+    public static final byte DELISTED = 'd';
 
     private MarketStatus() {}
 

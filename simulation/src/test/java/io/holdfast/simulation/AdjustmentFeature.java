@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** In a quarter of the seeds the operator gives instruments a tick table and takes it away, which cancels their orders. */
+/** In a quarter of the seeds the operator gives instruments a tick table and takes it away, or delists and relists them, which cancels their orders. */
 final class AdjustmentFeature implements MarketFeature {
     private final RandomGenerator random;
     private boolean isFinished;
@@ -50,7 +50,8 @@ final class AdjustmentFeature implements MarketFeature {
                         old.halted(),
                         old.band(),
                         old.identifiers(),
-                        table)
+                        table,
+                        /* delisted= */ random.nextInt(3) == 0)
                 .encodeAdjustment(buffer, 0, /* resetsReferencePrice= */ false, "simulation");
         config.sessions()
                 .forEach(session -> simulation.declaredFaults.firstOperatorCancelNsByFirm.merge(

@@ -47,20 +47,27 @@ final class AdjustCommand extends AdminCommand {
         if (columns.containsKey("symbol") || columns.containsKey("halted")) {
             throw new IllegalArgumentException("--set cannot change symbol or halted");
         }
-        client.queryLeader().requireVersion(ClusterVersion.V5, "instruments adjust");
-        long cancelledCount = RowEditor.commitEdit(file, client, "the adjustment of " + symbol, leader -> {
-            InstrumentDefinition instrument = applyColumns(client.listInstruments(leader));
-            return new RowEditor.Edit(
-                    Requests.encodeDefinition((buffer, offset) -> instrument.encodeAdjustment(
-                            buffer, offset, columns.containsKey("reference_price"), reason)),
-                    () -> writeColumns(file, instrument));
-        });
+        long cancelledCount = commitAdjustment(file, client, symbol, columns, reason);
         output.printResult(
                 "Adjusted " + symbol + ". Cancelled orders: " + cancelledCount + ".",
                 new Row().addValue("symbol", symbol).addValue("cancelled_orders", cancelledCount));
     }
 
-    private InstrumentDefinition applyColumns(List<InstrumentDefinition> instruments) {
+    /** Returns the count of cancelled orders. */
+    static long commitAdjustment(
+            ClusterFile file, OperatorClient client, String symbol, Map<String, String> columns, String reason) {
+        client.queryLeader().requireVersion(ClusterVersion.V5, "the adjustment of an instrument");
+        return RowEditor.commitEdit(file, client, "the adjustment of " + symbol, leader -> {
+            InstrumentDefinition instrument = applyColumns(client.listInstruments(leader), symbol, columns);
+            return new RowEditor.Edit(
+                    Requests.encodeDefinition((buffer, offset) -> instrument.encodeAdjustment(
+                            buffer, offset, columns.containsKey("reference_price"), reason)),
+                    () -> writeColumns(file, instrument, columns));
+        });
+    }
+
+    private static InstrumentDefinition applyColumns(
+            List<InstrumentDefinition> instruments, String symbol, Map<String, String> columns) {
         Map<String, String> row = new LinkedHashMap<>(InstrumentsFile.toRow(instruments.stream()
                 .filter(instrument -> instrument.symbol().equals(symbol))
                 .findFirst()
@@ -70,7 +77,7 @@ final class AdjustCommand extends AdminCommand {
         return InstrumentsFile.parseRow(row);
     }
 
-    private void writeColumns(ClusterFile file, InstrumentDefinition instrument) {
+    private static void writeColumns(ClusterFile file, InstrumentDefinition instrument, Map<String, String> columns) {
         if (FileStatus.isPresent(file.instrumentsPath())) {
             columns.keySet()
                     .forEach(column -> InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), column));

@@ -29,11 +29,12 @@ import picocli.CommandLine.Parameters;
 /** {@code holdfast instruments}. Each change is committed first, and then written to instruments.csv if that is here. */
 @Command(
         name = "instruments",
-        description = "List, add or adjust instruments, or set their phase, without a restart.",
+        description = "List, add, adjust or delist instruments, or set their phase, without a restart.",
         subcommands = {
             InstrumentsCommand.ListInstruments.class,
             InstrumentsCommand.Add.class,
             AdjustCommand.class,
+            DelistCommand.class,
             PhaseCommand.class,
             InstrumentsCommand.Halt.class,
             InstrumentsCommand.Resume.class
@@ -83,7 +84,11 @@ public final class InstrumentsCommand {
                             listed.staticReferencePrice() == 0
                                     ? null
                                     : InstrumentsFile.formatPrice(listed.staticReferencePrice()))
-                    .addValue("phase", listed.definition().halted() ? "halted" : phase)
+                    .addValue(
+                            "phase",
+                            listed.definition().delisted()
+                                    ? "delisted"
+                                    : listed.definition().halted() ? "halted" : phase)
                     .addValue(
                             "auction", hasAuction ? listed.auctionKind().name().toLowerCase(Locale.ROOT) : null)
                     .addValue("auction_end", hasEnd ? Output.formatTime(endTimeNs) : null);
@@ -106,6 +111,7 @@ public final class InstrumentsCommand {
                     client,
                     isHalted ? "Halted" : "Resumed",
                     committed -> committed
+                            .map(PhaseCommand::requireListed)
                             .orElseThrow(() -> new CommandException(
                                     CommandException.REFUSED, "there is no instrument '" + symbol + "'"))
                             .withHalted(isHalted));

@@ -4,6 +4,7 @@ import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.RestrictionsFile;
+import io.holdfast.control.CommandException;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.MarketClient;
 import io.holdfast.control.operator.OperatorClient;
@@ -64,7 +65,8 @@ final class PhaseCommand extends AdminCommand {
             List<InstrumentDefinition> instruments = client.listInstruments(leader);
             MarketClient.requireSymbols(instruments, symbols);
             List<InstrumentDefinition> selected = instruments.stream()
-                    .filter(instrument -> selectsAll || symbols.contains(instrument.symbol()))
+                    .filter(instrument -> selectsAll ? !instrument.delisted() : symbols.contains(instrument.symbol()))
+                    .map(PhaseCommand::requireListed)
                     .map(instrument -> instrument.withHalted(phase == Phase.HALTED))
                     .toList();
             return new RowEditor.Edit(command, () -> {
@@ -78,6 +80,15 @@ final class PhaseCommand extends AdminCommand {
                 printResult(selected.size());
             });
         });
+    }
+
+    static InstrumentDefinition requireListed(InstrumentDefinition instrument) {
+        if (instrument.delisted()) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    instrument.symbol() + " is delisted; 'instruments adjust --set delisted=false' lists it again");
+        }
+        return instrument;
     }
 
     private Duration getDuration() {

@@ -47,6 +47,7 @@ public final class InstrumentsFile {
                     "max_price",
                     "max_quantity",
                     "halted",
+                    "delisted",
                     "band_percent",
                     "reference_price",
                     "static_band_percent",
@@ -117,6 +118,7 @@ public final class InstrumentsFile {
         CsvFormat.putOptional(row, "max_price", formatPrice(instrument.maxPrice()), formatPrice(DEFAULT_MAX_PRICE));
         CsvFormat.putOptional(row, "max_quantity", instrument.maxQuantity(), DEFAULT_MAX_QUANTITY);
         CsvFormat.putOptional(row, "halted", instrument.halted(), false);
+        CsvFormat.putOptional(row, "delisted", instrument.delisted(), false);
         CsvFormat.putOptional(
                 row, "band_percent", formatPercent(instrument.band().basisPoints()), "0");
         if (instrument.band().staticBasisPoints() != 0) {
@@ -169,7 +171,8 @@ public final class InstrumentsFile {
                                 "a market identifier code of 4 letters or digits")),
                 row.hasValue("tick_table")
                         ? row.parseValue("tick_table", text -> parseTickTable(text, tickSize), TICK_TABLE_EXPECTATION)
-                        : TickTable.NONE);
+                        : TickTable.NONE,
+                row.getBoolean("delisted", false));
     }
 
     private static TickTable parseTickTable(String text, long baseTickSize) {

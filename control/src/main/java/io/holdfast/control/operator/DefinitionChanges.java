@@ -26,11 +26,13 @@ import java.util.stream.Collectors;
  *
  * @param rows the changed sessions, instruments, firms and calendar, in that order
  * @param unlistedSessions enabled sessions that the file lacks; they keep their orders and history, so they stay
+ * @param unlistedSymbols instruments that the file lacks and that are not delisted
  * @param keptPriceCount the instruments outside {@code scope} that keep another reference price than the file's
  */
 public record DefinitionChanges(
         List<RowChange> rows,
         List<String> unlistedSessions,
+        List<String> unlistedSymbols,
         DefinitionRevision revision,
         ClusterConfig config,
         ReferencePriceScope scope,
@@ -81,7 +83,7 @@ public record DefinitionChanges(
         }
         int keptPriceCount = 0;
         for (InstrumentDefinition instrument : config.instruments()) {
-            ListedInstrument committed = committedInstruments.get(instrument.symbol());
+            ListedInstrument committed = committedInstruments.remove(instrument.symbol());
             if (committed == null) {
                 rows.add(RowChange.ofInstrument(null, instrument));
             } else if (committed.hasMovedFrom(instrument) && scope.includesInstrument(committed)) {
@@ -99,6 +101,12 @@ public record DefinitionChanges(
                 committedSessions.values().stream()
                         .filter(SessionDefinition::enabled)
                         .map(SessionDefinition::senderCompId)
+                        .toList(),
+                committedInstruments.values().stream()
+                        .map(ListedInstrument::definition)
+                        .filter(instrument -> !instrument.delisted())
+                        .map(InstrumentDefinition::symbol)
+                        .sorted()
                         .toList(),
                 revision,
                 config,
@@ -135,6 +143,7 @@ public record DefinitionChanges(
         return new DefinitionChanges(
                 rows.stream().map(RowChange::withOrderCancel).toList(),
                 unlistedSessions,
+                unlistedSymbols,
                 revision,
                 config,
                 scope,
@@ -243,7 +252,11 @@ public record DefinitionChanges(
                 + (keptPriceCount == 0
                         ? ""
                         : " Instruments that keep the reference price of their last trade (see 'apply-config"
-                                + " --reference-prices'): " + keptPriceCount + ".");
+                                + " --reference-prices'): " + keptPriceCount + ".")
+                + (unlistedSymbols.isEmpty()
+                        ? ""
+                        : " Not in the file and still listed (see 'holdfast instruments delist'): "
+                                + String.join(", ", unlistedSymbols) + ".");
         return unlistedSessions.isEmpty()
                 ? text
                 : text + " Not in the file and still enabled (see 'holdfast sessions disable'): "

@@ -132,9 +132,10 @@ public record RowChange(
         return changesColumn(SECRET_COLUMN);
     }
 
-    /** Tells whether the row resumes a halted instrument or enables a disabled session. */
+    /** Tells whether the row resumes or relists an instrument, or enables a disabled session. */
     boolean liftsRestriction() {
         return (changesColumn("halted") && "true".equals(committedColumns.get("halted")))
+                || (changesColumn("delisted") && "true".equals(committedColumns.get("delisted")))
                 || (changesColumn("enabled") && "false".equals(committedColumns.get("enabled")));
     }
 

@@ -48,7 +48,12 @@ public final class InstrumentAdjuster {
             }
             int sessionId = state.orders.getSessionId(order);
             if (closer.applyBarriers(sessionId, order)) {
-                closer.cancelOrder(sessionId, order, Reason.INSTRUMENT_ADJUSTED);
+                closer.cancelOrder(
+                        sessionId,
+                        order,
+                        state.instruments.isDelisted(definition)
+                                ? Reason.INSTRUMENT_DELISTED
+                                : Reason.INSTRUMENT_ADJUSTED);
                 cancelledCount++;
             }
         }
@@ -72,7 +77,8 @@ public final class InstrumentAdjuster {
                                 .map(row -> " " + formatPrice(row.minPrice()) + ":" + formatPrice(row.tickSize()))
                                 .collect(Collectors.joining())
                         + " lot_size=" + instrument.lotSize()
-                        + " reference_price=" + formatPrice(state.bands.getReferencePrice(instrument.index()));
+                        + " reference_price=" + formatPrice(state.bands.getReferencePrice(instrument.index()))
+                        + (instrument.isDelisted() ? " delisted=true" : "");
     }
 
     private @Nullable Instrument findAdjustedInstrument(DefineInstrumentDecoder definition) {

@@ -204,27 +204,33 @@ final class MassStatusSweeper {
 
     private void listNextInstrument(int sessionId, int job) {
         int instrumentCount = jobs.getInt(job, MassStatusJobs.LIST_END) - 1;
-        if (instrumentCount == 0) {
+        int index = findListedIndex(jobs.getInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT) + 1, instrumentCount);
+        if (index > instrumentCount) {
             finishWithoutOrder(sessionId, Reason.UNKNOWN_SYMBOL);
             return;
         }
-        int index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
-        int supersededCount = 0;
-        if (state.rules.isVersion4Active()) {
-            supersededCount = state.instruments.getCount() - state.instruments.countSymbols();
-            while (index < instrumentCount && state.instruments.isSuperseded(index)) {
-                index = jobs.addInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, 1);
-            }
-        }
+        jobs.putInt(job, MassStatusJobs.LISTED_INSTRUMENT_COUNT, index);
+        int supersededCount =
+                state.rules.isVersion4Active() ? state.instruments.getCount() - state.instruments.countSymbols() : 0;
+        boolean isLast = findListedIndex(index + 1, instrumentCount) > instrumentCount;
         reports.reportListedInstrument(
                 jobs.takeRequest(sessionId, storedRequest),
                 state.instruments.getInstrument(index),
-                instrumentCount - supersededCount,
-                index == instrumentCount);
+                instrumentCount - supersededCount - state.instruments.countDelisted(),
+                isLast);
         chargeSteps(sessionId, STEPS_PER_REPORT);
-        if (index == instrumentCount) {
+        if (isLast) {
             jobs.removeFirstJob(sessionId);
         }
+    }
+
+    /** Returns the first instrument of a SecurityList from {@code firstIndex} on, or an index above {@code lastIndex}. */
+    private int findListedIndex(int firstIndex, int lastIndex) {
+        int index = state.instruments.skipDelisted(firstIndex);
+        while (index < lastIndex && state.rules.isVersion4Active() && state.instruments.isSuperseded(index)) {
+            index = state.instruments.skipDelisted(index + 1);
+        }
+        return index;
     }
 
     private void reportSelectedOrder(int sessionId, boolean isLast) {

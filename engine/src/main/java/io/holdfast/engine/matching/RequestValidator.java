@@ -153,6 +153,11 @@ final class RequestValidator {
         if (request.instrument == null && (request.type == RequestType.SECURITY_STATUS || !request.symbol.isEmpty())) {
             return Reason.UNKNOWN_SYMBOL;
         }
+        if (request.type == RequestType.SECURITY_LIST
+                && request.instrument != null
+                && request.instrument.isDelisted()) {
+            return Reason.UNKNOWN_SYMBOL;
+        }
         boolean mayHaveManyAnswers = request.side == MarketStatus.SUBSCRIBE
                 || (request.type == RequestType.SECURITY_LIST && request.instrument == null);
         return mayHaveManyAnswers && quota.isRestricted(request.sessionId) ? Reason.STORAGE_BUDGET : Reason.NONE;
@@ -181,7 +186,7 @@ final class RequestValidator {
             return Reason.VENUE_CLOSED;
         }
         if (instrument.halted()) {
-            return Reason.INSTRUMENT_HALTED;
+            return instrument.isDelisted() ? Reason.INSTRUMENT_DELISTED : Reason.INSTRUMENT_HALTED;
         }
         if (instrument.isInAuction() && state.auctionTable.getPrice(instrument.index()) != 0) {
             return Reason.AUCTION_UNCROSSING;

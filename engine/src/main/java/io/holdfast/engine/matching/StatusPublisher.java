@@ -80,7 +80,7 @@ final class StatusPublisher {
 
     /** {@code previous} is null for a new instrument. */
     void onInstrumentDefined(@Nullable Instrument previous, Instrument current) {
-        if (previous == null || !previous.isListedLike(current)) {
+        if (!current.isDelisted() && (previous == null || previous.isDelisted() || !previous.isListedLike(current))) {
             addChange(RequestType.SECURITY_LIST, current.index());
         }
         if ((previous == null ? MarketStatus.OPEN : previous.getMarketStatus(/* isVenueOpen= */ true))

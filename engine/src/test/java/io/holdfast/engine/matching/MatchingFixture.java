@@ -167,6 +167,7 @@ public final class MatchingFixture {
                 .currency("")
                 .mic("")
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Flag.FALSE)
                 .symbol(symbol)
                 .putTickTable(new byte[0], 0, 0)
                 .reason(""));

@@ -23,6 +23,7 @@ final class MarketStatusWriter {
 
     // Values of SecurityTradingStatus(326).
     private static final int TRADING_HALT = 2;
+    private static final int NO_RESUME = 4;
     private static final int RESUME = 3;
     private static final int PRICE_INDICATION = 5;
     private static final int READY_TO_TRADE = 17;
@@ -80,6 +81,7 @@ final class MarketStatusWriter {
         int status = switch (report.ordStatus()) {
             case MarketStatus.OPEN -> isUnsolicited(report) ? RESUME : READY_TO_TRADE;
             case MarketStatus.HALTED -> TRADING_HALT;
+            case MarketStatus.DELISTED -> NO_RESUME;
             case MarketStatus.AUCTION -> PRICE_INDICATION;
             case MarketStatus.CLOSED -> NOT_AVAILABLE;
             default -> UNKNOWN_SECURITY;

@@ -19,7 +19,7 @@ final class RejectCodes {
     /** Returns OrdRejReason(103). */
     static int getOrdRejReason(Reason reason, FixVersion version) {
         int code = switch (reason) {
-            case UNKNOWN_SYMBOL -> 1;
+            case INSTRUMENT_DELISTED, UNKNOWN_SYMBOL -> 1;
             case INSTRUMENT_HALTED, VENUE_CLOSED -> 2;
             case QUANTITY_LIMIT, NOTIONAL_LIMIT, OPEN_ORDER_LIMIT, FIRM_NOTIONAL_LIMIT, FIRM_EXECUTED_LIMIT -> 3;
             case UNKNOWN_ORDER, NO_MATCHING_ORDERS, ORDER_ID_MISMATCH -> 5;

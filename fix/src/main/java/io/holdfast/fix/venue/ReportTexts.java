@@ -78,6 +78,7 @@ final class ReportTexts {
             case NONE, NULL_VAL, SBE_UNKNOWN -> "";
             case UNKNOWN_SYMBOL -> "Unknown Symbol(55)";
             case INSTRUMENT_MISMATCH -> "ISIN, Currency(15) or MIC is not that of the Symbol(55)";
+            case INSTRUMENT_DELISTED -> "Instrument is delisted";
             case INSTRUMENT_HALTED -> "Instrument is halted";
             case AUCTION_UNCROSSING -> "The auction is being uncrossed; cancels still work";
             case IMMEDIATE_ORDER_IN_AUCTION -> "IOC and FOK orders are not accepted in an auction";

@@ -199,6 +199,7 @@ public final class FeedBuilder {
     private void changePhase() {
         TradingPhase phase = switch ((byte) event.value) {
             case MarketStatus.OPEN -> TradingPhase.CONTINUOUS;
+            case MarketStatus.DELISTED -> TradingPhase.DELISTED;
             case MarketStatus.HALTED -> TradingPhase.HALTED;
             case MarketStatus.AUCTION -> TradingPhase.AUCTION;
             case MarketStatus.CLOSED -> TradingPhase.CLOSED;

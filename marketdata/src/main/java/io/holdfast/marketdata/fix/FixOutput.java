@@ -18,6 +18,7 @@ final class FixOutput {
 
     // Values of SecurityTradingStatus(326).
     private static final int TRADING_HALT = 2;
+    private static final int NO_RESUME = 4;
     private static final int PRICE_INDICATION = 5;
     private static final int READY_TO_TRADE = 17;
     private static final int NOT_AVAILABLE = 18;
@@ -86,6 +87,7 @@ final class FixOutput {
         int status = switch (book.getPhase()) {
             case CONTINUOUS -> READY_TO_TRADE;
             case HALTED -> TRADING_HALT;
+            case DELISTED -> NO_RESUME;
             case AUCTION -> PRICE_INDICATION;
             default -> NOT_AVAILABLE;
         };

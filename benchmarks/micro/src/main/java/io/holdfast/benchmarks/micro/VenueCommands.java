@@ -58,6 +58,7 @@ final class VenueCommands {
                 .maxPrice(LIMIT * TICK_SIZE)
                 .maxQuantity(LIMIT)
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Flag.FALSE)
                 .symbol(getSymbol(index))
                 .putTickTable(new byte[0], 0, 0)
                 .reason("")

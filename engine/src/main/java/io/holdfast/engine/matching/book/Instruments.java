@@ -18,6 +18,7 @@ import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.Flag;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,15 @@ public final class Instruments {
     private static final int MIN_PRICE = 24;
     private static final int MAX_PRICE = 32;
     private static final int MAX_QUANTITY = 40;
+    /** 0, {@link #HALTED_VALUE}, or from cluster version 5 {@link #DELISTED_VALUE}. */
     private static final int HALTED = 48;
+
     private static final int SYMBOL = 52;
     private static final int BID_BOOK = 56;
     private static final int ASK_BOOK = 60;
+
+    private static final int HALTED_VALUE = 1;
+    private static final int DELISTED_VALUE = 2;
 
     private final RecordPool records;
     private final TextPool texts;
@@ -47,6 +53,7 @@ public final class Instruments {
     private final SymbolTable symbols = new SymbolTable();
     private final SymbolLoss symbolLoss;
     private final IdentifierIndex identifierIndex;
+    private final BitSet delistedIndexes = new BitSet();
 
     public Instruments(
             StateMemory memory,
@@ -159,7 +166,24 @@ public final class Instruments {
 
     /** Tells whether the instrument's open orders must be cancelled before {@code definition} is applied. */
     public boolean cancelsOrders(DefineInstrumentDecoder definition) {
+        if (isDelisted(definition)) {
+            Instrument existing = findInstrument(definition);
+            return existing != null && !isImported(definition, existing);
+        }
         return definition.cancelsOrdersRaw() == Flag.TRUE.value() && version.isAtLeast(ClusterVersion.V5);
+    }
+
+    public boolean isDelisted(DefineInstrumentDecoder definition) {
+        return definition.delistedRaw() == Flag.TRUE.value() && version.isAtLeast(ClusterVersion.V5);
+    }
+
+    /** Returns the first index from {@code firstIndex} on that is not delisted, which may be above {@link #getCount}. */
+    public int skipDelisted(int firstIndex) {
+        return delistedIndexes.nextClearBit(firstIndex);
+    }
+
+    public int countDelisted() {
+        return delistedIndexes.cardinality();
     }
 
     public CommandOutcome defineInstrument(DefineInstrumentDecoder definition) {
@@ -179,8 +203,11 @@ public final class Instruments {
 
     /** Follows a change of the {@link AuctionTable} too. Like any change by an operator, it keeps the fingerprint of the file's row. */
     public Instrument updatePhase(int index, boolean isHalted) {
-        records.putInt(index, HALTED, isHalted ? 1 : 0);
-        Instrument instrument = getInstrument(index).withPhase(isHalted, auctions.getKind(index) != AuctionKind.NONE);
+        if (!getInstrument(index).isDelisted()) {
+            records.putInt(index, HALTED, isHalted ? HALTED_VALUE : 0);
+        }
+        Instrument instrument = getInstrument(index)
+                .withPhase(records.getInt(index, HALTED) != 0, auctions.getKind(index) != AuctionKind.NONE);
         symbols.replaceInstrument(instrument);
         return instrument;
     }
@@ -215,6 +242,7 @@ public final class Instruments {
                 .auctionKind(auctions.getKind(index))
                 .auctionEndTimeNs(auctions.getEndTimeNs(index))
                 .cancelsOrders(Flag.FALSE)
+                .delisted(Messages.toFlag(instrument.isDelisted()))
                 .putSymbol(symbolField, 1, instrument.symbol().getLength());
         instrument.tickTable().encodeField(encoder).reason("");
     }
@@ -281,7 +309,10 @@ public final class Instruments {
         records.putLong(index, MIN_PRICE, definition.minPrice());
         records.putLong(index, MAX_PRICE, definition.maxPrice());
         records.putLong(index, MAX_QUANTITY, definition.maxQuantity());
-        records.putInt(index, HALTED, definition.halted() == Flag.TRUE ? 1 : 0);
+        records.putInt(
+                index,
+                HALTED,
+                isDelisted(definition) ? DELISTED_VALUE : definition.halted() == Flag.TRUE ? HALTED_VALUE : 0);
         if (version.isAtLeast(ClusterVersion.V5)) {
             identifierIndex.storeIdentifiers(index, InstrumentIdentifiers.decodeFields(definition));
         }
@@ -314,12 +345,14 @@ public final class Instruments {
                 records.getLong(index, MAX_PRICE),
                 records.getLong(index, MAX_QUANTITY),
                 records.getInt(index, HALTED) != 0,
+                records.getInt(index, HALTED) == DELISTED_VALUE,
                 auctions.getKind(index) != AuctionKind.NONE,
                 bands.getBasisPoints(index),
                 records.getInt(index, BID_BOOK),
                 records.getInt(index, ASK_BOOK),
                 identifierIndex.loadIdentifiers(index),
                 tickTables.loadTable(index));
+        delistedIndexes.set(index, instrument.isDelisted());
         symbols.putInstrument(instrument);
         identifierIndex.indexInstrument(instrument);
         listener.accept(instrument);

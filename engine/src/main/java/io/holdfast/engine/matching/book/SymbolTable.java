@@ -16,7 +16,22 @@ final class SymbolTable {
     /** The length is a power of two. Index 0 holds a placeholder, so that {@code RequestGroup.readInstruments} needs no test. */
     private Instrument[] instruments = {
         new Instrument(
-                0, new Text(), 0, 1, 1, 0, 0, 0, true, false, 0, 0, 0, InstrumentIdentifiers.NONE, TickTable.NONE)
+                0,
+                new Text(),
+                0,
+                1,
+                1,
+                0,
+                0,
+                0,
+                true,
+                false,
+                false,
+                0,
+                0,
+                0,
+                InstrumentIdentifiers.NONE,
+                TickTable.NONE)
     };
 
     /** The indexes of the instruments whose symbol a later one has too. See {@link SymbolLoss}. */

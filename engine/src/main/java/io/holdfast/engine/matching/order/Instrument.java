@@ -5,7 +5,7 @@ import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.TickTable;
 
-/** An instrument's definition and its two books in {@code PriceLevels}. Indexes start at 1; 0 stands for none. */
+/** An instrument's definition and its two books in {@code PriceLevels}. Indexes start at 1; 0 stands for none. A delisted instrument is also halted. */
 public record Instrument(
         int index,
         Text symbol,
@@ -16,6 +16,7 @@ public record Instrument(
         long maxPrice,
         long maxQuantity,
         boolean halted,
+        boolean isDelisted,
         boolean isInAuction,
         int bandBasisPoints,
         int bidBook,
@@ -44,6 +45,7 @@ public record Instrument(
                 maxPrice,
                 maxQuantity,
                 isHalted,
+                isDelisted,
                 hasAuction,
                 bandBasisPoints,
                 bidBook,
@@ -55,7 +57,7 @@ public record Instrument(
     /** Returns a state of {@link MarketStatus}. An auction's book may be crossed, so it outlasts the opening hours. */
     public byte getMarketStatus(boolean isVenueOpen) {
         if (halted) {
-            return MarketStatus.HALTED;
+            return isDelisted ? MarketStatus.DELISTED : MarketStatus.HALTED;
         }
         if (isInAuction) {
             return MarketStatus.AUCTION;
