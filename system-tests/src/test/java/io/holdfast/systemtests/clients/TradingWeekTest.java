@@ -7,8 +7,6 @@ import static io.holdfast.systemtests.fixture.Orders.formatCancel;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.node.fault.MachineFaults;
-import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.FixText;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -133,7 +131,7 @@ class TradingWeekTest {
     private List<ReceivedMessage> sendOrdersAround(LocalDate date, LocalTime time) {
         ProcessHandle leader =
                 cluster.getNodes().findProcess(cluster.findLeader()).orElseThrow();
-        setClocks(cluster, toInstant(date, time).minus(LEAD_TIME));
+        cluster.setMatcherClocks(toInstant(date, time).minus(LEAD_TIME));
         CompletableFuture<ProcessHandle> failure = date.equals(FAILURE_DATE)
                 ? CompletableFuture.supplyAsync(
                                 leader::destroyForcibly,
@@ -165,19 +163,8 @@ class TradingWeekTest {
     private static void prepareCluster(TestCluster cluster) {
         cluster.writeFile(
                 "calendar.csv", "days,hours\nMon-Fri,%s-%s\n%s,closed\n".formatted(OPEN_TIME, CLOSE_TIME, HOLIDAY));
-        setClocks(cluster, toInstant(FIRST_DATE, LocalTime.MIDNIGHT));
-        cluster.getNodes()
-                .setExtraOptions(node -> node.kind() == NodeId.Kind.MATCHER
-                        ? List.of(
-                                "--chaos-fault-file",
-                                cluster.getDirectory().resolve("faults").toString())
-                        : List.of());
-    }
-
-    private static void setClocks(TestCluster cluster, Instant time) {
-        MachineFaults.NONE
-                .withClockOffset(Duration.between(Instant.now(), time))
-                .writeFile(cluster.getDirectory().resolve("faults"));
+        cluster.setMatcherClocks(toInstant(FIRST_DATE, LocalTime.MIDNIGHT));
+        cluster.useFaultFileOnMatchers();
     }
 
     private static boolean isRefusedAsClosed(ReceivedMessage answer) {
