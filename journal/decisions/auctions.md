@@ -25,7 +25,7 @@ Every trade now stores its price, also without a band, since the fourth tie-brea
 
 ## Result
 
-A close of 1 million orders has its last report after 1.3 to 1.6 s on warm code and after 1.9 to 2.5 s on cold code
+A close of 1 million orders has its last report after 1.3 to 1.6 s when repeated and after 1.9 to 2.5 s in a new cluster
 ([figures](../../docs/performance.md#a-closing-auction)). The target of 1 s for all prices is missed. Untried: more than four gateways,
 prefetching in the uncross, a first pass that publishes all prices, and splitting the walk, which stalls everybody for 0.3 s at 1 million
 orders in one instrument.

@@ -10,8 +10,6 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
-import io.holdfast.protocol.sbe.LogonEncoder;
-import io.holdfast.protocol.sbe.LogonStep;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NumberedRunDecoder;
@@ -49,7 +47,7 @@ class ArchivedNumbersTest {
     @Test
     void storesNewNumberOfNoticeThatResetRepeats() {
         recordNotice();
-        resetWithoutDelivery();
+        trader.resetWithoutDelivery();
 
         List<NumberedRunDecoder> runs = archiveRuns(fixture, trader);
         assertThat(runs).extracting(NumberedRunDecoder::possResend).containsExactly(Flag.FALSE, Flag.TRUE);
@@ -60,8 +58,8 @@ class ArchivedNumbersTest {
     @Test
     void keepsPossResendOfNoticeInLiveTrailAfterSecondReset() {
         recordNotice();
-        resetWithoutDelivery();
-        resetWithoutDelivery();
+        trader.resetWithoutDelivery();
+        trader.resetWithoutDelivery();
 
         CompletableFuture<List<Flag>> possResendFlags = new CompletableFuture<>();
         fixture.engine
@@ -93,18 +91,6 @@ class ArchivedNumbersTest {
         fixture.applyRequests(
                 EngineFixture.PRIMARY,
                 TestMessages.encodeRecord(trader.sessionId, trader.getEpoch(), record -> record.seqNum(2), notice));
-    }
-
-    private void resetWithoutDelivery() {
-        trader.close(0, 0);
-        byte[] logon = TestMessages.encodeLogon(
-                trader.sessionId, fixture.log.size(), 1, fixture.log.size(), /* isReset= */ true);
-        new LogonEncoder()
-                .wrap(new UnsafeBuffer(logon), Messages.HEADER_LENGTH)
-                .step(LogonStep.OPEN)
-                .directoryVersion(fixture.engine.getSessions().getDirectoryVersion());
-        fixture.applyRequests(EngineFixture.PRIMARY, logon);
-        trader.sendWatermark(0, 0);
     }
 
     @Test

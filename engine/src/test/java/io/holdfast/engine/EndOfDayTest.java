@@ -115,6 +115,28 @@ class EndOfDayTest {
     }
 
     @Test
+    void keepsRenumberedLocalMessageThatFollowsANewerRecord() {
+        TestSession absent = fixture.addSession("F");
+        TestSession busy = fixture.addSession("G");
+        absent.logOn(PRIMARY);
+        busy.logOn(PRIMARY);
+        absent.sendBusinessReject(2, 0);
+        // Another retained record has the segment compacted.
+        TestSession other = fixture.addSession("H");
+        other.logOn(PRIMARY);
+        other.sendBusinessReject(2, 0);
+        executeTrades(busy, 500);
+        busy.sendWatermark(2000, 2000);
+        closeDay();
+        absent.sendBusinessReject(3, 0);
+        absent.resetWithoutDelivery();
+        closeDay();
+
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
+        assertThat(absent.resendAll()).hasSize(2);
+    }
+
+    @Test
     void keepsLocalMessageWhoseNumberWasDeliveredBeforeReset() {
         TestSession session = fixture.addSession("F");
         session.logOn(PRIMARY);

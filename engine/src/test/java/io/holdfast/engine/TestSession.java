@@ -11,6 +11,8 @@ import io.holdfast.protocol.ResponseBlockWriter;
 import io.holdfast.protocol.sbe.BusinessRejectDecoder;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.LogonEncoder;
+import io.holdfast.protocol.sbe.LogonStep;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.RequestType;
@@ -210,5 +212,17 @@ final class TestSession {
         assertThat(message)
                 .isEqualTo(getReports().get((int) item.reportIndex() - 1).array());
         return item.seqNum() + "=" + item.reportIndex() + (item.possResend() == Flag.TRUE ? "*" : "");
+    }
+
+    void resetWithoutDelivery() {
+        close(0, 0);
+        byte[] logon =
+                TestMessages.encodeLogon(sessionId, fixture.log.size(), 1, fixture.log.size(), /* isReset= */ true);
+        new LogonEncoder()
+                .wrap(new UnsafeBuffer(logon), Messages.HEADER_LENGTH)
+                .step(LogonStep.OPEN)
+                .directoryVersion(fixture.engine.getSessions().getDirectoryVersion());
+        fixture.applyRequests(EngineFixture.PRIMARY, logon);
+        sendWatermark(0, 0);
     }
 }

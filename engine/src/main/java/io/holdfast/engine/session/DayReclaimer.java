@@ -124,8 +124,10 @@ public final class DayReclaimer {
             if (!runs.mayHaveLocalMessage(sessionId, run, segments.getReclaimPosition())) {
                 return true;
             }
-            runs.findLocalMessage(sessionId, run)
-                    .ifPresent(locator -> segments.markSegment(Locator.getPosition(locator)));
+            runs.findLocalMessage(sessionId, run).stream()
+                    .map(Locator::getPosition)
+                    .filter(position -> position < segments.getReclaimPosition())
+                    .forEach(segments::markSegment);
         }
         runCursor.setValue(0, 0, firstRun + RUNS_PER_SLICE);
         return false;

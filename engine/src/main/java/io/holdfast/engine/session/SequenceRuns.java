@@ -7,6 +7,8 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.SegmentTable;
+import io.holdfast.engine.version.ActiveVersion;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.ResponseBlocks;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -59,6 +61,7 @@ public final class SequenceRuns {
     private final ReportStreams streams;
     private final SegmentTable segments;
     private final RunRecorder recorder;
+    private final ActiveVersion version;
 
     /**
      * Receives the resendable messages of a range. {@code reportIndex} is 0 for a local message, which {@code followingCount} others follow in its record.
@@ -77,6 +80,7 @@ public final class SequenceRuns {
 
     public SequenceRuns(StateMemory memory, ReportStreams streams, SegmentTable segments, RunRecorder recorder) {
         this.recorder = recorder;
+        this.version = new ActiveVersion(memory);
         this.elements = new LongListPool(memory, "sequence-runs");
         this.firstValidRuns = new LongTable(memory, "sequence-runs.first-valid", 1);
         this.header = new LongTable(memory, "sequence-runs.header", COLUMN_COUNT);
@@ -348,6 +352,10 @@ public final class SequenceRuns {
     boolean mayHaveLocalMessage(int sessionId, long run, long endPosition) {
         if (run >= getEndRun(sessionId) || isLocalMessageReclaimed(endPosition - 1)) {
             return false;
+        }
+        // A renumbered run has its original's record, so positions rise only from the last renumbering on.
+        if (run < notices.getValue(sessionId, FIRST_RENUMBERED_RUN) && version.isAtLeast(ClusterVersion.V5)) {
+            return true;
         }
         long target = getField(sessionId, run, TARGET);
         if (isLocalMessage(sessionId, run)) {
