@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.FeedEntry;
+import io.holdfast.control.operator.MarketClient;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.loadgen.broker.BrokerFleet;
@@ -15,6 +16,7 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -22,7 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs simulated brokers through a gateway, with reconnections, leader changes, an overload and an outage, so that the JIT compiles
+ * Runs simulated brokers through a gateway, with reconnections, auctions, leader changes, an overload and an outage, so that the JIT compiles
  * a node's code before real brokers, a failover or an outage wait for it. See journal/decisions/warm-up.md.
  */
 final class VenueWarmUp {
@@ -48,6 +50,8 @@ final class VenueWarmUp {
 
     private static final Duration OVERLOAD_DISK_LATENCY = Duration.ofMillis(100);
     private static final int OVERLOAD_RATE = 10_000;
+
+    private static final Duration AUCTION_DURATION = Duration.ofMillis(15);
 
     private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(1);
 
@@ -112,6 +116,7 @@ final class VenueWarmUp {
                 .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
                 .start();
         runUntilPhase(Phase.TIMED);
+        runAuctions();
         cluster.runFor(STATUS_DELAY);
         for (int count = 0; count < leaderChangeCount; count++) {
             cluster.changeLeader(/* isHandover= */ count % 2 == 0);
@@ -133,6 +138,14 @@ final class VenueWarmUp {
                 metrics.shedRequests.getValue(),
                 metrics.resentMessages.getValue(),
                 subscribers == null ? 0 : subscribers.getMessageCount());
+    }
+
+    /** They come early, so that compiled code has their branches, and the day's first auction does not discard it. */
+    private void runAuctions() {
+        for (InstrumentPhase phase : List.of(InstrumentPhase.AUCTION, InstrumentPhase.CLOSING_AUCTION)) {
+            cluster.commitCommand(MarketClient.encodeSetPhase(phase, AUCTION_DURATION, List.of(), "warm-up"));
+            cluster.runFor(AUCTION_DURATION.multipliedBy(2));
+        }
     }
 
     /** Slow disks and the small window limit the throughput to about a third of the rate. */

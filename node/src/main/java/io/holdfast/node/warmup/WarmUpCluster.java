@@ -30,10 +30,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Three simulated matchers, to which a warm-up adds its clients. */
 final class WarmUpCluster {
@@ -109,6 +111,19 @@ final class WarmUpCluster {
         }
         runUntil("a new leader", () -> findLeaderExcept(oldIndex) >= 0);
         oldLeader.resume();
+    }
+
+    /** Returns once the leader has committed {@code payload}. */
+    void commitCommand(DirectBuffer payload) {
+        runUntil("a leader", () -> findLeaderExcept(-1) >= 0);
+        NodeId leaderId = NodeId.ofMatcher(findLeaderExcept(-1));
+        AtomicBoolean isCommitted = new AtomicBoolean();
+        SimulatedNode operator = simulator.addNode(
+                "operator",
+                environment -> new WarmUpOperator(environment, config, leaderId, payload, () -> isCommitted.set(true)));
+        operator.start();
+        runUntil("the operator's command", isCommitted::get);
+        operator.kill();
     }
 
     void setDiskLatency(Duration latency) {
