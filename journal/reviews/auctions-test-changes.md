@@ -22,3 +22,13 @@ Model-made, by a reviewer who wrote none of the changes.
 
 Model-made review: allowed by that sentence of docs/controls.md. The symbol and the ClOrdID still name the order, and a mismatch is still checked for a replace and
 for a cancel by ISIN alone.
+
+## Orders at the opening and at the close
+
+The checker is looser only for orders with TimeInForce 2 or 7, which no workload had before. Their reports do not show when they join the book.
+
+| checker | for such an order | what checks it instead |
+| --- | --- | --- |
+| `CancelChecker` | A cancel needs no other cause, since an uncross cancels the remainder. It may expire at a close. | `ReferenceModel` |
+| `BookChecker` | Its fill's priority is not checked, and others may trade past it. A fill outside an auction is a violation. | `ReferenceModel` |
+| `FeedChecker` | At the end of a run, when no auction runs, it must be absent from the feed. | |

@@ -89,7 +89,12 @@ final class AuctionFeature implements MarketFeature {
             faults.firstBandedAuctionNs = Math.min(faults.firstBandedAuctionNs, simulation.getBrokerTimeNs());
         }
         long durationNs = random.nextInt(3) == 0 ? 0 : random.nextLong(MAX_INTERVAL_NS);
-        setPhase(simulation, InstrumentPhase.AUCTION, symbols, durationNs, () -> {});
+        setPhase(
+                simulation,
+                durationNs % 2 == 0 ? InstrumentPhase.AUCTION : InstrumentPhase.CLOSING_AUCTION,
+                symbols,
+                durationNs,
+                () -> {});
     }
 
     private static void setPhase(

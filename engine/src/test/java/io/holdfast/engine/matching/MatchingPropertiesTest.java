@@ -82,6 +82,7 @@ class MatchingPropertiesTest {
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
         comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS
                 || (activationStep == VERSION_5_WITH_CONTROLS && seed % 2 == 0);
+        comparison.usesAuctionOnlyOrders = activationStep == VERSION_5_WITH_ORDER_TERMS && seed % 2 == 0;
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();

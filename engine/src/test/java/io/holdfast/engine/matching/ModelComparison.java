@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 final class ModelComparison {
     final MatchingFixture fixture;
     boolean usesOrderTerms;
+    boolean usesAuctionOnlyOrders;
 
     private final Random random;
     private final ReferenceModel model = new ReferenceModel();
@@ -130,7 +131,9 @@ final class ModelComparison {
     void toggleAuction() {
         model.haltedSymbols.clear();
         if (model.auctionSymbols.add("AAA")) {
-            fixture.setPhase(InstrumentPhase.AUCTION);
+            boolean isClosing = usesAuctionOnlyOrders && random.nextBoolean();
+            fixture.setPhase(isClosing ? InstrumentPhase.CLOSING_AUCTION : InstrumentPhase.AUCTION);
+            model.unparkOrders("AAA", isClosing ? TimeInForce.AT_THE_CLOSE : TimeInForce.AT_THE_OPENING);
         } else {
             addActualReports(fixture.uncrossBook());
             model.uncrossBook("AAA");
@@ -172,7 +175,12 @@ final class ModelComparison {
         if (model.isVersion2) {
             addVersion2Inputs(request);
         }
-        if (usesOrderTerms && request.attributes.isEmpty()) {
+        if (usesAuctionOnlyOrders
+                && request.type == RequestType.NEW_ORDER
+                && request.timeInForce == TimeInForce.DAY
+                && random.nextInt(3) == 0) {
+            request.withTimeInForce(random.nextBoolean() ? TimeInForce.AT_THE_OPENING : TimeInForce.AT_THE_CLOSE);
+        } else if (usesOrderTerms && request.attributes.isEmpty()) {
             addOrderTerms(request);
             fixture.engine.getControls().setTradeEpochDay((int) model.tradeDate.toEpochDay());
         }

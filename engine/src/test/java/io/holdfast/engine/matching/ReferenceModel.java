@@ -35,6 +35,13 @@ final class ReferenceModel {
     final Set<String> auctionSymbols = new HashSet<>();
     final ReferenceControls controls = new ReferenceControls();
     LocalDate tradeDate = LocalDate.of(2030, 1, 30);
+
+    /** The TimeInForce whose orders take part in the auction of each symbol that has one. */
+    private final Map<String, TimeInForce> joinedTimesInForce = new HashMap<>();
+
+    /** The open orders at the opening and at the close, in the order of their last entry. */
+    private final List<Order> auctionOnlyOrders = new ArrayList<>();
+
     final List<TestReport> reports = new ArrayList<>();
     boolean isVersion2;
     boolean isVersion4;
@@ -62,6 +69,7 @@ final class ReferenceModel {
 
     private static final class Order {
         final TestRequest entry;
+        boolean isParked;
         long orderId;
         String clOrdId;
         String account;
@@ -176,6 +184,16 @@ final class ReferenceModel {
         tradeDate = tradeDate.plusDays(1);
     }
 
+    void unparkOrders(String symbol, TimeInForce timeInForce) {
+        joinedTimesInForce.put(symbol, timeInForce);
+        for (Order order : auctionOnlyOrders) {
+            if (order.isOpen() && order.entry.symbol.equals(symbol) && order.entry.timeInForce == timeInForce) {
+                order.isParked = false;
+                restOrder(order);
+            }
+        }
+    }
+
     void uncrossBook(String symbol) {
         long price = findAuctionPrice(symbol);
         while (price != 0) {
@@ -190,17 +208,22 @@ final class ReferenceModel {
             controls.setStaticReferencePrice(symbol, price);
         }
         restingOrders.stream()
-                .filter(order -> order.entry.symbol.equals(symbol) && order.price == 0)
+                .filter(order -> isInBook(order, symbol) && order.price == 0)
                 .sorted(Comparator.comparing(order -> !order.isBuy()))
                 .toList()
                 .forEach(order -> cancelOrder(order, Reason.UNFILLED_REMAINDER));
+        auctionOnlyOrders.removeIf(order -> !order.isOpen());
+        auctionOnlyOrders.stream()
+                .filter(order -> isInBook(order, symbol))
+                .forEach(order -> cancelOrder(order, Reason.UNFILLED_REMAINDER));
+        joinedTimesInForce.remove(symbol);
         auctionSymbols.remove(symbol);
     }
 
     /** Cancels the orders that the price would take above their notional limit, and then starts again. */
     private long findAuctionPrice(String symbol) {
         long price = ReferenceAuction.findPrice(
-                selectOrders(order -> order.entry.symbol.equals(symbol)).stream()
+                selectOrders(order -> isInBook(order, symbol)).stream()
                         .map(Order::toInterest)
                         .toList(),
                 getReferencePrice(symbol));
@@ -216,7 +239,7 @@ final class ReferenceModel {
     /** Returns the orders that accept {@code price}: market orders first, and then by price and time. */
     private List<Order> listAuctionOrders(String symbol, boolean isBuy, long price) {
         return restingOrders.stream()
-                .filter(order -> order.entry.symbol.equals(symbol) && order.isBuy() == isBuy)
+                .filter(order -> isInBook(order, symbol) && order.isBuy() == isBuy)
                 .filter(order -> order.toInterest().allowsPrice(price))
                 .sorted(Comparator.comparing((Order order) -> order.price != 0)
                         .thenComparingLong(order -> isBuy ? -order.price : order.price))
@@ -346,7 +369,12 @@ final class ReferenceModel {
     }
 
     private void matchOrder(Order taker) {
-        if (taker.isOpen() && auctionSymbols.contains(taker.entry.symbol)) {
+        if (isAuctionOnly(taker.entry)) {
+            auctionOnlyOrders.remove(taker);
+            auctionOnlyOrders.add(taker);
+            taker.isParked = taker.entry.timeInForce != joinedTimesInForce.get(taker.entry.symbol);
+        }
+        if (taker.isOpen() && (taker.isParked || auctionSymbols.contains(taker.entry.symbol))) {
             restOrder(taker);
             return;
         }
@@ -381,7 +409,7 @@ final class ReferenceModel {
     private List<Order> listMakers(TestRequest request, long price) {
         int sign = request.side == '1' ? 1 : -1;
         return restingOrders.stream()
-                .filter(maker -> maker.entry.symbol.equals(request.symbol) && maker.isBuy() != (sign == 1))
+                .filter(maker -> isInBook(maker, request.symbol) && maker.isBuy() != (sign == 1))
                 .filter(maker -> price == 0 || sign * maker.price <= sign * price)
                 .sorted(Comparator.comparingLong(maker -> sign * maker.price))
                 .toList();
@@ -705,10 +733,21 @@ final class ReferenceModel {
     }
 
     private static boolean isDayOrder(Order order) {
-        return order.entry.timeInForce == TimeInForce.DAY;
+        return isAuctionOnly(order.entry) || order.entry.timeInForce == TimeInForce.DAY;
+    }
+
+    private static boolean isAuctionOnly(TestRequest request) {
+        return request.timeInForce == TimeInForce.AT_THE_OPENING || request.timeInForce == TimeInForce.AT_THE_CLOSE;
+    }
+
+    private static boolean isInBook(Order order, String symbol) {
+        return order.entry.symbol.equals(symbol) && !order.isParked;
     }
 
     private boolean canRest(TestRequest request) {
+        if (isAuctionOnly(request)) {
+            return true;
+        }
         return (request.price != 0 || auctionSymbols.contains(request.symbol))
                 && (request.timeInForce == TimeInForce.DAY || request.timeInForce == TimeInForce.GOOD_TILL_CANCEL);
     }

@@ -10,6 +10,7 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.options.SessionSettings;
 import io.holdfast.loadgen.workload.Trader;
+import io.holdfast.protocol.sbe.FixVersion;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
@@ -68,7 +69,12 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         this.context = context;
         this.settings = context.options.sessions();
         int expectedOrderCount = (int) (plan.flowShare() * context.options.restingOrderCount() * 2) + 64;
-        this.trader = new Trader(history, new IntArrayList(expectedOrderCount, -1), new IntArrayList(), this);
+        this.trader = new Trader(
+                history,
+                new IntArrayList(expectedOrderCount, -1),
+                new IntArrayList(),
+                this,
+                plan.version() != FixVersion.FIX_4_2);
         this.socket = new SessionSocket(context, this);
         this.outbound = new OutboundStream(plan, history, context);
         this.reports = new ReportHandler(plan.profile(), trader, outbound, context);

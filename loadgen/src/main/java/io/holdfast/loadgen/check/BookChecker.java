@@ -36,6 +36,8 @@ final class BookChecker {
     /** The price of the last fill if that was an auction's, and else 0. */
     private int uncrossTicks;
 
+    private long uncrossEpochNs;
+
     private BookChecker(Findings findings) {
         this.findings = findings;
     }
@@ -101,7 +103,10 @@ final class BookChecker {
         }
         order.leavesQuantity = event.getLeavesQuantity();
         if (order.leavesQuantity > 0) {
-            (event.getExecId() < order.lastLiveExecId ? getLiveOrders(order.isBuy) : doubtfulOrders).add(order);
+            (event.getExecId() < order.lastLiveExecId && !order.isAuctionOnly
+                            ? getLiveOrders(order.isBuy)
+                            : doubtfulOrders)
+                    .add(order);
         }
     }
 
@@ -125,8 +130,14 @@ final class BookChecker {
 
     /** {@code laterReports} start with {@code fill}, and the first {@code completeCount} of them have no gap. */
     private void checkAuctionFill(Report fill, List<Report> laterReports, int completeCount) {
-        checkPriority(fill);
-        if (uncrossTicks == 0) {
+        if (!fill.order.isAuctionOnly) {
+            checkPriority(fill);
+        }
+        // Orders that a new auction brings into the book need no request between two uncrosses.
+        boolean mayBeNextUncross = fill.event.getTransactEpochNs() != uncrossEpochNs
+                && doubtfulOrders.stream().anyMatch(order -> order.isAuctionOnly);
+        if (uncrossTicks == 0 || mayBeNextUncross) {
+            uncrossEpochNs = fill.event.getTransactEpochNs();
             uncrossTicks = fill.event.getPriceTicks();
             List<Report> uncross = laterReports.stream()
                     .takeWhile(report -> !FirmChecker.isAcceptance(report.event))

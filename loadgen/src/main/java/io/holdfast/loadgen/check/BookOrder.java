@@ -13,6 +13,10 @@ final class BookOrder {
 
     final boolean isBuy;
     boolean isMarket;
+
+    /** The reports do not show when it joins the book. */
+    boolean isAuctionOnly;
+
     int priceTicks;
     int leavesQuantity;
     long priorityExecId;
@@ -52,6 +56,7 @@ final class BookOrder {
                 peak = new Peak(request);
             }
         }
+        isAuctionOnly = Codes.isAuctionOnly(request.getTimeInForce());
         isMarket = request.getOrdType() == Codes.MARKET;
         priceTicks = request.getPriceTicks();
     }

@@ -78,8 +78,9 @@ final class CancelChecker {
 
         boolean isExpiry = report.getExecType() == Codes.EXPIRED;
         boolean hasCause = isExpiry
-                ? venueEvents.mayCloseDay(lifetime) && order.mayExpire()
-                : venueEvents.mayCancelOrders(profile.firm(), lifetime)
+                ? venueEvents.mayCloseDay(lifetime) && (order.mayExpire() || Codes.isAuctionOnly(order.timeInForce))
+                : Codes.isAuctionOnly(order.timeInForce)
+                        || venueEvents.mayCancelOrders(profile.firm(), lifetime)
                         || hasMassCancelBetween(order, report)
                         || (isCancelledOnDisconnect(order)
                                 && disconnects.mayCancelBetween(order.lastRequestIndex, report.getIndex()));

@@ -50,6 +50,8 @@ public enum Counter {
     UNCROSSES,
     /** Those of them whose book the reports determine exactly. */
     EXACT_UNCROSSES,
+    /** Fills of orders at the opening or at the close. */
+    AUCTION_ONLY_FILLS,
     /** Fills of orders that are post-only, or have a MaxFloor or a MinQty. */
     FILLS_WITH_ORDER_TERMS
 }

@@ -185,6 +185,11 @@ final class FeedChecker {
                 findings.addViolation(ViolationKind.FEED_BOOK_MISMATCH, () -> "no broker has " + order);
             }
         }
+        // Such an order is in the feed only while its auction runs.
+        sessions.stream()
+                .flatMap(session -> session.getOpenOrders().stream())
+                .filter(order -> Codes.isAuctionOnly(order.timeInForce))
+                .forEach(order -> reportedCounts.merge(toKey(order), -1, Integer::sum));
         feeds.lateRemovals().forEach(order -> reportedCounts.merge(new OrderKey(order), -1, Integer::sum));
         reportedCounts.forEach((order, count) -> {
             if (count > 0) {

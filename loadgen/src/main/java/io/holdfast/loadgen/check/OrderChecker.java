@@ -140,6 +140,13 @@ final class OrderChecker {
     }
 
     private void checkTermsOfFill(Event fill, OrderState order) {
+        if (Codes.isAuctionOnly(order.timeInForce)) {
+            findings.incrementCounter(Counter.AUCTION_ONLY_FILLS);
+            if (!fill.isAuctionFill()) {
+                findings.addViolation(
+                        ViolationKind.TIME_IN_FORCE_IGNORED, fill, "is a continuous trade of an order for an auction");
+            }
+        }
         if (order.isPostOnly || order.peak != null || order.minQuantity != 0) {
             findings.incrementCounter(Counter.FILLS_WITH_ORDER_TERMS);
         }

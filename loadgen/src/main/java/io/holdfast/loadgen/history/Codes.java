@@ -16,6 +16,8 @@ public final class Codes {
     public static final byte DAY = '0';
     public static final byte GOOD_TILL_CANCEL = '1';
     public static final byte GOOD_TILL_DATE = '6';
+    public static final byte AT_THE_OPENING = '2';
+    public static final byte AT_THE_CLOSE = '7';
     public static final byte IMMEDIATE_OR_CANCEL = '3';
     public static final byte FILL_OR_KILL = '4';
 
@@ -69,5 +71,9 @@ public final class Codes {
 
     public static boolean isOpen(byte ordStatus) {
         return ordStatus == NEW || ordStatus == PARTIALLY_FILLED;
+    }
+
+    public static boolean isAuctionOnly(byte timeInForce) {
+        return timeInForce == AT_THE_OPENING || timeInForce == AT_THE_CLOSE;
     }
 }

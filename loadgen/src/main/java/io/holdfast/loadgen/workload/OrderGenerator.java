@@ -109,7 +109,16 @@ public final class OrderGenerator {
             request.setExpireDate(random.nextBoolean() ? expireDate : LoadOptions.DISTANT_EXPIRE_DATE);
         }
         setPassivePrice(request);
-        addOrderTerms(request);
+
+        if (request.getTimeInForce() == Codes.DAY && drawOrderTerms() && random.nextDouble() < orderTermsRatio) {
+            request.setTimeInForce(
+                    trader.acceptsOrdersAtTheClose() && random.nextBoolean()
+                            ? Codes.AT_THE_CLOSE
+                            : Codes.AT_THE_OPENING);
+            setPrice(request, random.nextInt(-MAX_CROSSING_TICKS, MAX_CROSSING_TICKS));
+        } else {
+            addOrderTerms(request);
+        }
         trader.openOrders().addInt(request.getIndex());
     }
 
