@@ -36,7 +36,11 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
                                 .map(GatewayConfig::host))
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
                 .values());
-        return new MachineProfile(Runtime.getRuntime().availableProcessors(), (int) nodesPerHost);
+        return detectProfile((int) nodesPerHost);
+    }
+
+    public static MachineProfile detectProfile(int nodesPerHost) {
+        return new MachineProfile(Runtime.getRuntime().availableProcessors(), nodesPerHost);
     }
 
     public boolean hasCorePerNode() {

@@ -89,8 +89,7 @@ public record MatcherOptions(
                 .flatMap(Function.identity())
                 .filter(host::equals)
                 .count();
-        int helperCount = new MachineProfile(Runtime.getRuntime().availableProcessors(), (int) nodeCount)
-                .getEngineHelperCount(/* matchersPerHost= */ 1);
+        int helperCount = MachineProfile.detectProfile((int) nodeCount).getEngineHelperCount(/* matchersPerHost= */ 1);
         return new MatcherOptions(
                 options.engineConfig
                         .withoutWarmUp()

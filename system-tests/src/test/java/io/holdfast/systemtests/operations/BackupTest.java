@@ -13,7 +13,6 @@ import io.holdfast.control.CommandException;
 import io.holdfast.node.local.Launcher;
 import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.clients.QuickFixJavaEngine;
 import io.holdfast.systemtests.clients.StockEngine;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -71,10 +70,7 @@ class BackupTest {
         nodes.getConfig().listNodes().forEach(nodes::wipeNode);
         assertThat(restoreBackup().assertExitCode(0)).contains(lastEntryTime);
         nodes.startAll();
-        TestCluster.waitUntil(
-                "every matcher is recovering",
-                () -> nodes.getClient().queryMatchers().nodes().stream()
-                        .allMatch(node -> node.state() == NodeState.RECOVERING));
+        TestCluster.waitForRecoveringMatchers(nodes);
         assertThat(runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0))
                 .contains(lastEntryTime);
         cluster.startAllNodes();

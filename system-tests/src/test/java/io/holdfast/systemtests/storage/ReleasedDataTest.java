@@ -15,7 +15,6 @@ import io.holdfast.node.local.LocalCluster;
 import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
@@ -154,10 +153,7 @@ class ReleasedDataTest {
                         "--data-dir=" + nodes.getDataDirectory(NodeId.ofMatcher(0)))
                 .assertExitCode(0);
         nodes.startAll();
-        TestCluster.waitUntil(
-                "every matcher is recovering",
-                () -> nodes.getClient().queryMatchers().nodes().stream()
-                        .allMatch(node -> node.state() == NodeState.RECOVERING));
+        TestCluster.waitForRecoveringMatchers(nodes);
         CommandRun.runCommand(nodes, "force-recovery", "--accept-data-loss").assertExitCode(0);
         nodes.waitUntilReady(TestCluster.TIMEOUT);
 
