@@ -13,6 +13,7 @@ Model-made, by a reviewer who wrote none of the changes.
 
 | test | verdict |
 | --- | --- |
-| `OrderChecker` | Allowed, but **wider than its reason**. It exempts all held cancels of the session for the whole run, whatever was quarantined. The docs refuse only those of the order whose cancel was quarantined. No earlier seed changes. |
+| `OrderChecker` | Allowed, but **wider than its reason**. It exempts all held cancels of the session for the whole run, whatever was quarantined. The docs refuse only those of the order whose cancel was quarantined. No earlier seed changes. It has since been narrowed to sessions with a quarantined cancel. |
 | `RecordingChecker` | Allowed for that instrument. It also accepts 103=2 from before the quarantine, which is wider in time only. |
 | `FaultSchedule` | Allowed. The simulated operator now does what the command does, and still confirms no old disk. No assertion changes. |
+| `SimulatedFeedTest` | Allowed, and stricter: 150 ms instead of 1,100, with the same comparison of all messages. |
