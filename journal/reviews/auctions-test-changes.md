@@ -32,3 +32,6 @@ The checker is looser only for orders with TimeInForce 2 or 7, which no workload
 | `CancelChecker` | A cancel needs no other cause, since an uncross cancels the remainder. It may expire at a close. | `ReferenceModel` |
 | `BookChecker` | Its fill's priority is not checked, and others may trade past it. A fill outside an auction is a violation. | `ReferenceModel` |
 | `FeedChecker` | At the end of a run, when no auction runs, it must be absent from the feed. | |
+
+Model-made review: allowed by the interface's TimeInForce 2 and 7, and limited to such orders, with one addition that the table omits. While a book has one,
+`BookChecker` takes fills with another TransactTime for a new uncross, so it would miss a second price within one long uncross.

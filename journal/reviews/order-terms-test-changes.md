@@ -8,3 +8,13 @@
 | `PriceBandChecker`, in the market's seeds | Every trade is within the band | An auction's trade is exempt, and sets the reference | The uncross is at "the limit price with the most volume" | Check auctions in the reference model, the checker and the seeds |
 | `TradingHoursChecker`, in the market's seeds | No fill outside the hours | An auction's fill may be | "The change to `continuous`, or the auction's scheduled end, uncrosses the book" | The same |
 | Causes of cancels, in the market's seeds with both bands and an operator's auctions | Each cancel needs a cause | From the first auction on, any order may be cancelled, because an auction can leave it beyond the band. Half of the auction seeds have no band, and keep the check. | "In an auction, limit and market orders rest without trading" | The same |
+
+## Review
+
+Model-made, by a reviewer who wrote none of the changes. The rows on `PriceBandChecker` and on the causes of cancels were judged without their full diffs.
+
+| test | verdict |
+| --- | --- |
+| `RegulatoryFieldsTest`, `FeedChecker`, `SeededBugTest`, `PriceBandChecker` | Allowed by the cited sentences, and no wider. |
+| `TradingHoursChecker` | Allowed, but **wider than its reason**: it accepts an auction's fill at any time outside the hours. So the seeds cannot find an uncross at night, as after a halt that is lifted before the open. |
+| Causes of cancels | Allowed, but wider: it covers all orders, not only those beyond the band. The seeds without a band keep the check. |

@@ -19,3 +19,6 @@ Another model found the last row allowed, but its coverage reduced: the original
 | The overload seeds | No lagging followers | Every eighth has them | It is stricter. | The same |
 | `OverloadScenarioTest` | The onset's notices were an expected failure, or not counted | No notice in any run | It is stricter. | Reject only what saves the matchers work, and start sooner |
 | `DeadlinesTest` | A shed firm's deadline of 1.35 s plus a resend's 600 ms is below 2 s | The deadline of 1.4 s plus the copies' 300 ms is. A resend now delays no response beyond 1.7 s of its request's arrival, which seed 35000000003 needs. | The 2 s are unchanged, and the seeds check them. | The same |
+
+Model-made review of the last table: `BulkRequestTest` follows the earlier advice, and still needs an answer for every order. `DeadlinesTest` follows the new constants, and
+leaves 300 ms instead of 50 below the 2 s; it does not check the shorter wait for a resend. The two stricter rows were not examined.
