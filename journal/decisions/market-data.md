@@ -45,7 +45,7 @@ OrderIDs, one a step, and merges them as it publishes. One sort of 10 million wo
 | Encode all books between two batches | Stalls the live feed for the whole encoding. |
 | A second copy of the books on a thread that pauses | Doubles the memory and the work of every message. |
 | Encode an instrument just before its next change | One deep book stalls the feed. |
-| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 512 orders a step. |
+| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 1,024 orders a step; with 512, a snapshot under peak load took 3.3 s. |
 
 SoupBinTCP 3.0 has no unsequenced packet from the server. So a snapshot is a SoupBinTCP session of its own, named `SNAPSHOT`.
 

@@ -22,7 +22,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     /** More than one step of the builder appends, so that a subscriber that reads fast enough catches up. */
     private static final int MAX_BLOCKS_PER_STEP = 4;
 
-    private static final int SNAPSHOT_ITEMS_PER_STEP = 512;
+    private static final int SNAPSHOT_ITEMS_PER_STEP = 1024;
     private static final DirectBuffer HEARTBEAT = SoupPackets.encodePacket(SoupPackets.SERVER_HEARTBEAT, "");
 
     private final SubscriberSocket socket;
