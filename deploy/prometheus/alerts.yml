@@ -129,6 +129,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "One more matcher failure stops trading. holdfast can-stop names the matchers that are missing."}
+      - alert: HoldfastDropCopyDisconnected
+        expr: max(holdfast_disconnected_drop_copies and on(instance) holdfast_node_state{state="leader"} == 1) > 0 and sum(increase(holdfast_gateway_requests_total[5m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} enabled drop copy sessions are not logged on while the venue trades."}
+      - alert: HoldfastMassDisconnect
+        expr: (sum(holdfast_gateway_sessions) or vector(0)) < 0.8 * (max_over_time(sum(holdfast_gateway_sessions)[2m:1s]) >= 10)
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Over a fifth of the sessions of the last two minutes are no longer logged on."}
       - alert: HoldfastSessionsAbsent
         expr: max(holdfast_absent_sessions) > 0
         for: 2m

@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.session.SessionSummary;
 import io.holdfast.protocol.GatewaySet;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.SessionStateEncoder;
 import java.util.List;
 import java.util.function.Supplier;
@@ -118,6 +119,15 @@ public final class SessionQueries {
                 .anyMatch(sessionId -> findConnectedClientId(sessionId) == clientId
                         && state.sessions.isServed(sessionId)
                         && state.matching.cancelsOnDisconnect(sessionId));
+    }
+
+    public long countDisconnectedDropCopies() {
+        EngineState state = getState();
+        return IntStream.range(0, getSessionCount())
+                .filter(sessionId -> state.directory.isDropCopy(sessionId)
+                        && !state.sessions.isServed(sessionId)
+                        && state.directory.readDefinition(sessionId).enabled() == Flag.TRUE)
+                .count();
     }
 
     public int countLoggedOnSessions() {

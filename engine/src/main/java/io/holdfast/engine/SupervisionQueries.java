@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists books and open orders, in pages that each take well under a millisecond. See {@link Engine} for the rules of all queries.
- * Each method returns the next cursor or 0, or nothing if the request names an unknown firm, session or symbol.
+ * Each listing returns the next cursor or 0, or nothing if the request names an unknown firm, session or symbol.
  */
 public final class SupervisionQueries {
     /** The records are read in the order of their addresses. */
@@ -28,6 +28,19 @@ public final class SupervisionQueries {
 
     SupervisionQueries(Supplier<EngineState> stateSource) {
         this.stateSource = stateSource;
+    }
+
+    public long getLastTradeId() {
+        return stateSource.get().matching.getLastTradeId();
+    }
+
+    public int getHighestInstrumentIndex() {
+        return stateSource.get().matching.getSupervision().getHighestInstrumentIndex();
+    }
+
+    /** Returns null if a later instrument has replaced the one at {@code index}, which counts from 1. */
+    public @Nullable Instrument findInstrument(int index) {
+        return stateSource.get().matching.getSupervision().findInstrument(index);
     }
 
     public OptionalLong listOrders(ListOrdersDecoder request, int maxOrderCount, ReportSink target) {

@@ -71,6 +71,7 @@ public final class EngineMetrics {
                 "Sessions that have not logged on since a drain or a move.",
                 () -> engine.getSessions().countAbsentSessions());
         addStateMetrics(metrics, samplers, engine);
+        samplers.addSampler(new MarketMetrics(metrics, engine)::updateMetrics);
     }
 
     /** Adds the metrics that a learner has too. */

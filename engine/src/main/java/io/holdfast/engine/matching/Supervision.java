@@ -26,6 +26,10 @@ public final class Supervision {
         return state.instruments.findInstrument(Text.fromString(symbol));
     }
 
+    public @Nullable Instrument findInstrument(int index) {
+        return state.instruments.isSuperseded(index) ? null : state.instruments.getInstrument(index);
+    }
+
     public int getHighestInstrumentIndex() {
         return state.instruments.getCount();
     }

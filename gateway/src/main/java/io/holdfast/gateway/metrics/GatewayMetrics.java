@@ -5,6 +5,9 @@ import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.ReportKind;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
@@ -16,6 +19,7 @@ import org.HdrHistogram.Histogram;
 public final class GatewayMetrics {
     private static final long WINDOW_NS = 1_000_000_000L;
     private static final long MAX_LATENCY_NS = 60 * WINDOW_NS;
+    private static final byte EXEC_TYPE_REJECTED = '8';
 
     public final Metrics registry = new Metrics();
     public final Metrics.Gauge loggedOnSessions = registry.addGauge("gateway_sessions", "Sessions logged on.");
@@ -69,6 +73,8 @@ public final class GatewayMetrics {
     private final Metrics.Histogram responseLatency =
             registry.addHistogram("gateway_response_seconds", "From a request's arrival to its first report.");
     private final Map<DisconnectReason, Metrics.Counter> disconnects = new EnumMap<>(DisconnectReason.class);
+    private final Map<Reason, Metrics.Counter> refusals = new EnumMap<>(Reason.class);
+    private final Map<String, Metrics.Counter> requestsByFirm = new HashMap<>();
     private final Map<String, Metrics.Counter> shedRequestsByFirm = new HashMap<>();
     private final Histogram recentLatency = new Histogram(1_000, MAX_LATENCY_NS, 2);
     private final Clock clock;
@@ -83,6 +89,15 @@ public final class GatewayMetrics {
         // A series that appears with its first event would hide that event from rate() and increase().
         for (DisconnectReason reason : DisconnectReason.values()) {
             disconnects.put(reason, addDisconnectCounter(reason));
+        }
+        for (Reason reason : Reason.values()) {
+            refusals.put(
+                    reason,
+                    registry.addCounter(
+                            "gateway_refusals",
+                            "Refusals sent as reports, without resends.",
+                            "reason",
+                            reason.name().toLowerCase(Locale.ROOT)));
         }
     }
 
@@ -101,6 +116,20 @@ public final class GatewayMetrics {
 
     public void recordDisconnect(DisconnectReason reason) {
         Objects.requireNonNull(disconnects.get(reason)).increment();
+    }
+
+    /** Counts {@code report} if it refuses a request. The reason of any other report is that of a cancel. */
+    public void recordOwnReport(ReportDecoder report) {
+        if (report.reason() != Reason.NONE
+                && (report.kind() != ReportKind.EXECUTION || report.execType() == EXEC_TYPE_REJECTED)) {
+            Objects.requireNonNull(refusals.get(report.reason())).increment();
+        }
+    }
+
+    public Metrics.Counter getFirmRequests(String firm) {
+        return requestsByFirm.computeIfAbsent(
+                firm,
+                _ -> registry.addCounter("gateway_firm_requests", "One firm's order requests received.", "firm", firm));
     }
 
     /** A {@code count} of 0 starts a new firm's series. */

@@ -288,6 +288,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         outbound.sendReport(report.buffer(), report.offset() - HEADER_LENGTH, findPendingStatus(reportIndex, report));
         if (report.sessionId() == entry.getSessionId()) {
             orders.trackReport(report);
+            metrics.recordOwnReport(report);
         }
         // The refusals that this releases from the queue may name the report's order.
         flow.onReport(reportIndex, report);

@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.config.Metrics;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.fix.codec.Tags;
@@ -47,6 +48,7 @@ final class OrderFlow {
     private final ByteBudget totalQueued;
     private final ByteBudget bufferBudget;
     private final GatewayMetrics metrics;
+    private final Metrics.Counter firmRequests;
 
     private final SessionEntry entry;
     private final SessionAdmission admission;
@@ -93,6 +95,7 @@ final class OrderFlow {
         this.totalQueued = totalQueued;
         this.metrics = metrics;
         entry = logon.entry();
+        firmRequests = metrics.getFirmRequests(entry.getDefinition().firm());
         admission = entry.getAdmission();
         grant = logon.grant();
         logonSeqNum = logon.request().seqNum();
@@ -203,6 +206,7 @@ final class OrderFlow {
         queue.addRequest(length, seqNum, arrivalNs, client.getWaitClockNs(), admission.isMessageExcess());
         accountQueuedBytes(sizeBefore);
         metrics.requests.increment();
+        firmRequests.increment();
         return true;
     }
 
