@@ -32,3 +32,5 @@ The report needs the fill's ExecID. A fixed field would add 8 bytes to every rep
 
 - On the day on which cluster version 5 is activated, a search for the first indexed trade or an earlier one reads the day from its start.
 - The band's reference price is not taken back, because the price before the trade is not known.
+- `OrderTracker.mayNameChangedOrder` takes an order without fills for unchanged, and a trade cancel can restore that state. A pending notice in an
+  outage right after a Logon could then have an outdated quantity. No seed has shown it.

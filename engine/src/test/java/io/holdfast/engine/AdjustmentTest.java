@@ -86,6 +86,8 @@ class AdjustmentTest {
         for (int count = 0; count < ORDER_COUNT; count++) {
             session.sendOrder(TimeInForce.AT_THE_CLOSE);
         }
+        assertThat(fixture.applyOperatorCommand(encodeInstrument(1, TABLE, Flag.FALSE)))
+                .isEqualTo(CommandOutcome.CONFLICT);
 
         fixture.applyOperatorCommand(encodeInstrument(4, TickTable.NONE, Flag.TRUE));
 

@@ -91,8 +91,14 @@ final class MatchingState {
         hours = new TradingHours(memory);
         bands = new PriceBands(memory);
         auctionTable = new AuctionTable(memory);
-        instruments =
-                new Instruments(memory, texts, levels, bands, auctionTable, stages.getDecoder()::onInstrumentDefined);
+        instruments = new Instruments(
+                memory,
+                texts,
+                levels,
+                bands,
+                auctionTable,
+                this::hasAuctionOnlyOrders,
+                stages.getDecoder()::onInstrumentDefined);
         staticBands = instruments.getStaticBands();
         rules = new MatchingRules(new ActiveVersion(memory));
         attributes = new AttributePool(memory, "matching.attributes");
@@ -141,5 +147,11 @@ final class MatchingState {
 
     boolean isAtOpenOrderLimit(int sessionId) {
         return policies.isAtOpenOrderLimit(sessionId, sessionOrders.getOrderCount(sessionId));
+    }
+
+    private boolean hasAuctionOnlyOrders(int instrumentIndex) {
+        return AuctionOnlyOrders.KINDS.stream()
+                .anyMatch(kind ->
+                        !auctionOnlyOrders.listOrders(instrumentIndex, kind).isEmpty());
     }
 }

@@ -20,6 +20,7 @@ import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.Flag;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The instrument definitions: replicated records, and a heap copy of them for lookups. */
@@ -48,6 +49,9 @@ public final class Instruments {
     private final StaticBands staticBands;
     private final TickTables tickTables;
     private final AuctionTable auctions;
+    /** By instrument index. Such an order may be in no level. */
+    private final IntPredicate hasAuctionOnlyOrders;
+
     private final ActiveVersion version;
     private final Consumer<Instrument> listener;
     private final SymbolTable symbols = new SymbolTable();
@@ -61,7 +65,9 @@ public final class Instruments {
             PriceLevels levels,
             PriceBands bands,
             AuctionTable auctions,
+            IntPredicate hasAuctionOnlyOrders,
             Consumer<Instrument> listener) {
+        this.hasAuctionOnlyOrders = hasAuctionOnlyOrders;
         this.auctions = auctions;
         this.bands = bands;
         this.staticBands = new StaticBands(memory);
@@ -287,7 +293,9 @@ public final class Instruments {
     }
 
     private boolean hasRestingOrders(Instrument instrument) {
-        return levels.getBestLevel(instrument.bidBook()) != 0 || levels.getBestLevel(instrument.askBook()) != 0;
+        return levels.getBestLevel(instrument.bidBook()) != 0
+                || levels.getBestLevel(instrument.askBook()) != 0
+                || hasAuctionOnlyOrders.test(instrument.index());
     }
 
     private int createRecord(Text symbol) {
