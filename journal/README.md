@@ -7,6 +7,8 @@ Each file describes the system as it was when the file was written. `bin/index-j
 One design decision each: the problem, every option with its numbers, and what failed.
 
 - [The archive](decisions/archive.md)
+- [Scheduled and volatility auctions](decisions/auction-calendar.md)
+- [Auctions](decisions/auctions.md)
 - [Keeping background I/O away from the log's fsync](decisions/background-io.md)
 - [Backup and forced recovery](decisions/backup.md)
 - [Measuring and injecting faults on one machine](decisions/bench-and-chaos.md)
@@ -16,18 +18,21 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Every ClOrdID of an order leads to it](decisions/clordid-aliases.md)
 - [Restarting a whole cluster](decisions/cluster-restart.md)
 - [One cost model for each firm](decisions/cost-model.md)
+- [Detecting a crash before the kernel has freed the memory](decisions/crash-detection.md)
 - [Credentials and roles](decisions/credentials.md)
 - [The scheduled close](decisions/day-close.md)
 - [Changing sessions and instruments](decisions/definition-changes.md)
 - [The disk budget with compressed segments](decisions/disk-budget.md)
 - [The engine as a pipeline](decisions/engine-pipeline.md)
 - [Event loop: spin or block](decisions/event-loop.md)
+- [What eviction costs, and when it runs](decisions/eviction-cost.md)
 - [Shortening a failover](decisions/failover.md)
 - [Failure detector](decisions/failure-detector.md)
 - [Fencing a replaced matcher](decisions/fencing.md)
 - [Deciding a FOK order](decisions/fill-or-kill.md)
 - [Suspending a firm whose refusals would fill a storage budget](decisions/firm-suspension.md)
 - [The FIX codec](decisions/fix-codec.md)
+- [A flight recorder](decisions/flight-recorder.md)
 - [Format IDs](decisions/format-ids.md)
 - [A gap in both directions](decisions/gaps-on-both-sides.md)
 - [Draining, adding and retiring gateways](decisions/gateway-maintenance.md)
@@ -48,9 +53,11 @@ One design decision each: the problem, every option with its numbers, and what f
 - [The matching engine's data structures](decisions/matching-engine.md)
 - [Optional fields, routing fields and Text(58)](decisions/order-fields.md)
 - [Finished orders and their ClOrdIDs leave the state](decisions/order-history.md)
+- [Post-only, MinQty, icebergs and the MiFID II fields](decisions/order-terms.md)
 - [Recovery from an outage](decisions/outage-recovery.md)
 - [Running the checks in parallel](decisions/parallel-build.md)
 - [Pending notices after a Logon](decisions/pending-notices.md)
+- [Quarantine of a request that stops every replica](decisions/quarantine.md)
 - [Recovery gate](decisions/recovery-gate.md)
 - [What a refused Logon gets](decisions/refused-logons.md)
 - [The replicated log](decisions/replicated-log.md)
@@ -75,6 +82,8 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Making the checks strict](decisions/strict-checks.md)
 - [Symbol shards in the match stage](decisions/symbol-shards.md)
 - [Cores for the threads that an order waits for](decisions/thread-placement.md)
+- [Tick tables, adjustments and the daily limit](decisions/ticks-and-daily-limit.md)
+- [Finding a trade to cancel](decisions/trade-cancel.md)
 - [Trading controls](decisions/trading-controls.md)
 - [Versions, membership and link checksums](decisions/versions.md)
 - [One warm-up for both kinds of node](decisions/warm-up.md)
@@ -109,7 +118,9 @@ Designs that were built and not adopted. Each patch applies to the commit that a
 
 Models' reviews of designs, proofs and changed tests.
 
+- [The checker's exception for a cancel that names a repeated ClOrdID](reviews/ambiguous-notice-test-changes.md)
 - [Attempts to break the fixes of bugs 113 to 133](reviews/attempts-on-bugs-113-to-133.md)
+- [Test changes for instruments and auctions](reviews/auctions-test-changes.md)
 - [A large audit may be shed beside a faulty minority](reviews/audit-burst-test-change.md)
 - [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
@@ -121,7 +132,9 @@ Models' reviews of designs, proofs and changed tests.
 - [Two tests that passed only on their seed's draws](reviews/lucky-seed-test-changes.md)
 - [Test changes for market data](reviews/market-data-test-changes.md)
 - [Changed tests: membership](reviews/membership-test-changes.md)
+- [Test changes for order terms, and for the checker of auctions](reviews/order-terms-test-changes.md)
 - [Test changes for load shedding](reviews/overload-test-changes.md)
+- [Test changes for quarantine](reviews/quarantine-test-changes.md)
 - [Review of two findings of the record checker](reviews/record-checker-review.md)
 - [Test changes for the records and the end of cluster versions 2 and 3](reviews/records-test-changes.md)
 - [Changed tests of refusals and of the recovery from an outage](reviews/refusal-test-changes.md)
@@ -130,6 +143,7 @@ Models' reviews of designs, proofs and changed tests.
 - [Test changes for sites and isolation](reviews/sites-test-changes.md)
 - [Changed tests of the storage budgets](reviews/storage-test-changes.md)
 - [Reviews of changed tests and of proofs](reviews/test-change-reviews.md)
+- [Test changes for trades and scheduled auctions](reviews/trades-test-changes.md)
 
 ## Bugs
 
@@ -284,6 +298,7 @@ One bug each: its symptom, cause, fix and test.
 - [`audit` prints rejects that a crashed gateway never wrote](bugs/bug-audit-prints-unwritten-responses.md)
 - [`audit --order-id` and `--cl-ord-id` printed the messages of other orders](bugs/bug-audit-selects-other-orders.md)
 - [The backup of a cut-off matcher was stale](bugs/bug-backup-of-cut-off-matcher.md)
+- [The boundary of a promotion names an ExecID that no broker received](bugs/bug-boundary-shows-unsent-exec-id.md)
 - [A gateway refused orders on a link that delivered in bursts](bugs/bug-bursty-link-refuses-orders.md)
 - [A close that summer time skipped ended all closing, and made replicas differ](bugs/bug-calendar-skipped-close.md)
 - [`can-stop` approves a drain whose sessions have no other address](bugs/bug-can-stop-without-backup-address.md)
@@ -411,9 +426,11 @@ One bug each: its symptom, cause, fix and test.
 - [After a gateway's pause, an outdated status let orders precede held cancels](bugs/bug-paused-gateway-uses-outdated-window.md)
 - [A slow reader's committed orders had no response for a whole outage](bugs/bug-paused-reports-wait-for-leader.md)
 - [A provisional Logon at a lost gateway disabled cancel-on-disconnect](bugs/bug-provisional-logon-disables-cancel.md)
+- [A quarantine refuses an order that an earlier build had acknowledged](bugs/bug-quarantine-refuses-acknowledged-order.md)
 - [A raised outbound number doubled the undelivered notices](bugs/bug-raised-number-doubles-notices.md)
 - [A rate limit refused a replace that ends its order](bugs/bug-rate-limit-refuses-ending-replace.md)
 - [A read-only operator could run `sessions move`](bugs/bug-read-only-session-move.md)
+- [A follower waited for ever for a history record that its peers had reclaimed](bugs/bug-reclaimed-history-blocks-follower.md)
 - [An old disk that heard a gateway during its recovery reissued ExecIDs](bugs/bug-recovering-matcher-counts-gateway.md)
 - [After a gateway's restart, a refused Logon lost a later fill](bugs/bug-refusal-after-restart-skips-fill.md)
 - [A refused Logon after `sessions set-sequence` made an engine skip a fill](bugs/bug-refusal-after-set-sequence-skips-fill.md)
@@ -424,6 +441,7 @@ One bug each: its symptom, cause, fix and test.
 - [An unsubscription that was "not executed" took effect](bugs/bug-refused-subscription-executes.md)
 - [A Reject during a resend made QuickFIX C++ skip a fill](bugs/bug-reject-ahead-of-gap-skips-report.md)
 - [A reload of the order cache put an unreported fill into a pending notice](bugs/bug-reload-adds-unreported-order.md)
+- [A close reclaimed a reject that had been numbered again](bugs/bug-renumbered-reject-is-reclaimed.md)
 - [At the storage limit, the repeat of a live order was refused](bugs/bug-repeat-refused-at-storage-limit.md)
 - [Repeated cancels of one order used up the gateway's buffer budget](bugs/bug-repeated-cancels-drain-budget.md)
 - [At the storage limit, the ClOrdID of an order's latest refusal was forgotten](bugs/bug-repeated-refusal-is-evicted.md)
