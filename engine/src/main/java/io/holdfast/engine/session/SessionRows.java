@@ -177,6 +177,10 @@ final class SessionRows {
 
     void prefetchRows(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
         rows.prefetchRows(sessionIds, sessionCount, queue);
+        // Each request reads this flag too, which is in the row's second cache line.
+        for (int index = 0; index < sessionCount; index++) {
+            rows.prefetchCell(sessionIds[index], IS_FROZEN, queue);
+        }
     }
 
     void prefetchLogonId(int sessionId, PrefetchQueue queue) {
