@@ -41,6 +41,7 @@ prefetch loops are a tenth of its samples, and the rest is spread over about 7,6
 | All four, with the helper thread | 0.45 became 0.70 million requests/s, against 1.05 for 0.3.0. One thread stayed at 0.46, against 0.84. | |
 | Groups of 64 again; a revert had brought back 128 | Not measured again; [earlier](engine-pipeline.md) 2 to 4%. | yes |
 | Prefetch of an order's further attribute records; no merge of equal attributes | Not timed apart. The merge was 8% of the leader's samples for new orders with regulatory fields. | yes |
+| Prefetch of the second line of a session's row, whose one flag every request reads | 1.5, 5 and 6% in three simultaneous pairs on a busy Zen 5 machine. Its miss was 6% of the samples. | yes |
 | A third thread | 0.54 against 0.55 to 0.60 million requests/s. | no |
 | Compression paced by its backlog, so that the matchers do not all compress in one burst | The runs that should have compared it were overloaded with either pace. Its backlog moved the disk budget's restrictions, which two scenario tests found. | no |
 
@@ -59,6 +60,11 @@ Moving work does not help a leader at the venue's peak, whose backlog is mostly 
 | The leader logs a level, from its engine's load, the finished orders in memory and the budgets | Chosen. At the limit it settles at the level that keeps pace. |
 
 The cost is 0.3.0's for as long as the orders wait. In a saturated day of 100 million requests, a snapshot took 6.4 to 6.8 s. Without deferral, on another machine, it took 2.1 to 2.5 s.
+
+With all steps but the session row's, two runs of `steady` on one cluster had a p50 of 3.6 and 3.0 ms and a p99 of 43 and 11 ms, with 2% of steal time and
+4 and 1 false elections. That is not yet 0.3.0's. [Performance](../../docs/performance.md#the-engine-alone) has the engine's rates of that commit. With the helper thread they
+are lower than the 0.70 above. Trade cancels, auctions and order terms were added in between, but the runs were on different hosts, and those features' cost was not isolated.
+On one thread and without evictions, everything since 0.3.0 costs 8%.
 
 ## Inside a cluster
 
@@ -86,6 +92,12 @@ Delivery on another thread would gain under a tenth. Guesses for the rest, none 
 a spinning thread shares the physical core, and the node's warm-up fixes the compiler's profile.
 
 The compressor takes 1.2 to 1.7 µs of another core for each request, on every matcher.
+
+## Not done
+
+- The index of the evicted keys loads on one thread.
+- The snapshot threshold follows the image, so deferred orders also lengthen a restart's replay.
+- The load generator has at most 32,767 instruments, so the failover with 50,000 could not run.
 
 ## The two timeouts of `matcher-day`
 
