@@ -62,3 +62,27 @@ does. That gain is not measured.
 
 With 2,000 requests/s and 100,000 resting orders, `market-data` passes its checker through a learner's restart in a cancel-on-disconnect, a mass
 cancel and a close.
+
+## Before the engine's repairs and the builder's prefetch
+
+**The feeds do not keep up at 300,000 requests/s.** These are three runs of `feed-rate --gateways 4 --rate 300000 --duration 6 --warm-up 4`
+at cdfdd9c9, with under 1% of steal time. A cell is empty where the matchers were overloaded. The feeds agreed in every run, and no
+order-by-order subscriber needed a second snapshot during the faults.
+
+| measure | target | run 1 | run 2 | run 3 | result |
+| --- | --- | --- | --- | --- | --- |
+| From an entry's timestamp, which precedes its commit, to the subscriber, p99 | 2 from the commit | 1,070 | | 566 | missed |
+| Disconnects of the 1,010 subscribers without a fault | 0 | 1,254 | | 1,946 | missed |
+| A snapshot of 2 million orders, s | 3 | 2.0 | 1.5 | 5.6 | missed |
+| The live feed's longest silence meanwhile | No delay | | | 5,811 | missed |
+| Its longest silence without a snapshot or a fault | | 9 | 15 | 1,230 | |
+| The orders' worst wait at a leader kill | | 403 | | 503 | |
+| The feed's longest silence at that kill | The orders' plus 5 | 17 | | 11 | met |
+| The silence of a subscriber whose learner is killed | 200 | | 11 | 6 | unproven |
+| The orders' p99 without learners | | | 514 | 180 | |
+| The orders' p99 with one | 5% more | 374 | | 252 | missed |
+| The cost to the highest rate, % | 5 | | | | not measured |
+
+The matchers themselves are at their limit at this rate, even without learners. The likely bottleneck of the feeds is the learner's engine, which
+lacks a matcher's helper thread: it falls behind, and its subscribers then leave a stale feed. The silence at a learner's kill was 243 in the overloaded run,
+and the scenario does not check that the killed learner still had subscribers.
