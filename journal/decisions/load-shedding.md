@@ -44,7 +44,7 @@ Its workload changed between rows, so only the two figures of one row compare.
 With all of them, 92% of the capacity is accepted at 1.5 times, with a cancel p99 of 122 ms, and 77% at 3 times, with 183 ms. Both exclude
 the first 3 s. The fair queue, the window and the handover margin were never run alone.
 
-## On real processes
+## The first version on real processes
 
 One run on a 32-core AMD EPYC machine with under 0.1% of steal time: 5 matchers on 2 cores, 12 gateways, 4,000 sessions and 300,000 resting orders.
 `holdfast bench overload --resting 300000 --rate 50000 --duration 20 --warm-up 8` found a capacity of 62,273/s. The deadline for notices was 1.6 s.
@@ -100,6 +100,29 @@ last second, so that a slow leader at ordinary load still gets a whole second.
 At 3 times the capacity with that mix, cancels and replaces alone are 112% of the capacity for as long as resting orders last. No policy can keep their waits short then.
 The lightest firms of that distribution send 1.15 equal shares at that load, so they are not light, and are shed.
 
+## The second version on real processes
+
+[The performance page](../../docs/performance.md#overload) has the figures. They did not alternate with the first version, whose capacity search gave 62,273/s where
+the second's gave 27,006/s, so the two do not compare, and no change's own gain was measured there. No first response took over 2 s any more. The collapse had 411 rejects
+instead of 494,957, but its competing load had moved to a process of its own in between.
+
+The waits are still missed, for a cause that the simulation lacks. The answers per half second show the two shared cores' rate falling to a quarter every few seconds.
+Each fall is an onset, and the trigger then waits for a second's work at the previous, higher rate. A trigger that stays armed for some seconds after an overload would shorten
+those waits. It was not built, because it would reject part of a burst that takes under a second.
+
+## After an outage
+
+A request now waits 1.4 s while a leader commits, also if it only commits records, and those from the outage go oldest first. These are single seeds with 120 sessions, after a pause of 4 s.
+Each cell is how long after the outage a request could be sent that was refused.
+
+| load, of the capacity | before, s | with both changes, s | and the admission window on records, from 256, s |
+| --- | --- | --- | --- |
+| 0.3 | 0 | 0 | 0 |
+| 0.45 | 0.5 | 0 | 3.5 |
+| 0.8 | Over 7.5 | 4 | 6 |
+
+The last column prevents the leadership transfers of a recovery. Those help in the simulation, whose followers apply faster than a leader, so it may do better on real processes.
+
 ## What failed
 
 | attempt | evidence | change |
@@ -115,3 +138,10 @@ The lightest firms of that distribution send 1.15 equal shares at that load, so 
 - The window ignores the followers' apply backlog, so all of them can fall behind a saturated leader.
 - It also ignores a queue in the network. With every matcher's egress at 30 Mbit/s, a simulated overload had 10 leader changes in 5 s.
 - With 60 ms fsyncs at 7,000 requests/s, the late responses after an outage ended in two simulated runs, and lasted until the load's end in a third.
+- Overload seeds beyond those of the tests can fail. Of 35000000048 to 35000000127, the first version failed 4. Of 35000000036 to 35000000127, 8f345843 fails 2, both with a response after over 2 s.
+  In 35000000058 the reject left in time, but behind a gap whose resend got 80 messages/s from the overloaded matchers. In 35000000087 a cancel got no notice at a
+  gateway that was cut off a second after the Logon, probably because its order was not loaded yet.
+- Two seeds failed on a development state, and pass now only because the timing has shifted. In 35000000063 a journal with the only copy of a held cancel was not committed within the 3.7 s
+  that its gateway had a leader, and its disk was then wiped. That is a stated limit, which the checker did not excuse. In 35000000058 a reject that two resets had repeated reached the broker
+  after a later request's outcome. That outcome had passed an unfinished resend, so the numbers were probably in order.
+- Seed 9000001236 once had a response after over 2 s, on an unrecorded commit. It passes on six commits from that period.

@@ -156,3 +156,20 @@ thirds of their time, and from 457,000/s leaders handed over because their engin
 One run of `busy-host --duration 6` at 9daf99f was invalid: the generator's lag had a p99 of 94 ms, and the waits 152. The
 gateways' loops hardly waited for a core, so they kept spinning and `PollPacer` never ran. The log writers and the generator
 waited instead, 1.5 cores each. A node's own run-queue time therefore does not reveal this kind of contention.
+
+## With load shedding
+
+One gateway with 333 sessions at 25,000 requests/s was profiled again for 12 s, on a busy machine, with the fair queue and the admission window. Neither is among
+the methods with over 1.5% of the samples. Nothing was changed, because no part is large enough for its gain to show in a run.
+
+| part | share of the samples, % |
+| --- | --- |
+| `write` | 25 |
+| `epoll_wait`, mostly while spinning | 11 |
+| `read` | 6 |
+| The order table | 6 |
+| Reading the clock | 4 |
+| Encoding reports | 3 |
+| Keeping the last message for duplicates in place of Heartbeats, which scans backwards for its start | 3 |
+
+The generator had 28% in `epoll_wait`, 19% in `write`, 7% in `read`, and no method of its own above 2.5%.
