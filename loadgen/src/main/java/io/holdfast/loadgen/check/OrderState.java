@@ -43,7 +43,10 @@ final class OrderState {
         orderIdHash = acknowledgement.getOrderIdHash();
         symbol = request.getSymbol();
         side = request.getSide();
-        timeInForce = request.getTimeInForce();
+        // An order that reuses the ClOrdID of a good-till-date one has no ExpireDate, so it is sent without a
+        // TimeInForce.
+        boolean hasNoTimeInForce = request.getTimeInForce() == Codes.GOOD_TILL_DATE && request.getExpireDate() == 0;
+        timeInForce = hasNoTimeInForce ? Codes.DAY : request.getTimeInForce();
         isMarket = request.getOrdType() == Codes.MARKET;
         isPostOnly = request.isPostOnly();
         minQuantity = request.getMinQuantity();
