@@ -31,3 +31,12 @@ Learners have one too, for their subscribers.
 - `ps` shows a second process with the matcher's command line and resident size.
 - The sockets still wait for every thread to exit, including one in an fsync or in a run queue. The failure timeout bounds that.
 - The out-of-memory killer ends both processes at once, so that crash may be detected only by the timeout.
+
+## At the venue's size, it has shown no gain
+
+With 17 nodes on one machine at 150,000 requests/s, three kills were detected after 6.7, 8.0 and 4.6 ms, and one of them by the timeout of 8 ms. In an earlier run, whose nodes had
+released their core sets, the median of three was 3.1. So the threads that queue on the saturated background cores probably delay the close.
+
+The first 150 ms of those kills took 80, 98 and 41 ms, against 17, 16 and 23 with 0.3.0, and pauses did not suffer like that. The flight recorder showed a loop of
+another node stalled for 23 to 26 ms each time. The child may run on any core, and frees the memory in the kernel, so it may be what holds a loop's core. That is a guess:
+confining it to the background cores, and a run without the child, are the next experiments.

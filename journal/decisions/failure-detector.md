@@ -95,3 +95,18 @@ requests/s on one machine, of different commits, so they are an indication only.
 | 8 | 0.2 | 2 | 73 | 7.7 |
 
 That is 6.6 a minute against 2.1. The jitter had already kept the timeout near 8 ms on the noisier host; on a quiet one, detection took 5.5.
+
+In three alternating runs against 0.3.0, the further elections fell from 14 in 59 s to 7 in 106 s, and the median of 12 pauses and partitions rose from 16 to 19 ms.
+Other changes are in that comparison too.
+
+### An earlier curve
+
+`steady failover --share-cluster --fault-kinds pause --faults 4 --duration 20 --failure-timeout MS` ran once for each setting,
+at 6e0df75, whose threads had no cores of their own. The row of 5 is from three runs on a quieter host.
+
+| `min_failure_timeout_ms` | steal time, % | steady p99 | p99.9 | maximum | leader changes in 20 s | detection | median pause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2.0 | 51 | 104 | 183 | 8 | 7.1 | 27 |
+| 5 | Under 0.2 | 6.3 | 13 | 30 | 1 | 8.6 | 22 |
+| 10 | 0.9 | 8.6 | 18 | 34 | 0 | 10 | 48 |
+| 50 | 2.6 | 12 | 19 | 34 | 1 | 50 | 75 |

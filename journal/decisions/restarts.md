@@ -121,3 +121,15 @@ The time to lead follows the snapshot's age, which was about 11 s in the first r
 The second had 59 elections, which may account for its worst seconds.
 
 On separate machines, a matcher that was killed every 19 s took no snapshot, because it was always recovering. From its third restart on it did not recover before the next kill.
+
+## A restart with the order history
+
+Three alternating runs each at 150,000 requests/s, with under 0.6% of steal time. The lag is in thousands of entries, in the run with the median time.
+
+| seconds after the start | 3 | 6 | 9 | 12 | 15 | 18 | can lead after, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 38 | 26 | 0.4 | | | | 8.3, 9.3, 12 |
+| 753ebce5 | 48 | 44 | 30 | 17 | 19 | 15 | 19, 20, 25 |
+
+The load takes under 1 s in both. The replay is slower, and its first 6 s gain almost nothing, while the warm-up runs. It therefore passes the 8 s after which
+a recovering matcher takes a snapshot, and the lag stands still for the 6 s of that. Skipping that snapshot while the lag falls should gain those 6 s, and was not tried.
