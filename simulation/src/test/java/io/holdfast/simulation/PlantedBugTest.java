@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.check.ViolationKind;
+import io.holdfast.protocol.sbe.Reason;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -170,6 +171,7 @@ class PlantedBugTest {
     @Test
     void findsEachIgnoredControl() throws ReflectiveOperationException {
         String validator = MATCHING_PACKAGE + ".RequestValidator";
+        ClassDesc reason = ClassDesc.of(Reason.class.getName());
         Function<String, List<String>> search = runMutated(
                 ControlsSeedSearch.class,
                 new MutatingClassLoader.Mutation(
@@ -180,8 +182,8 @@ class PlantedBugTest {
                         code -> code.pop2().iconst_0()),
                 new MutatingClassLoader.Mutation(
                         validator,
-                        "Firms.exceedsLimit",
-                        code -> code.pop2().pop().iconst_0()),
+                        "Firms.findExceededLimit",
+                        code -> code.pop2().pop().getstatic(reason, Reason.NONE.name(), reason)),
                 new MutatingClassLoader.Mutation(
                         MATCHING_PACKAGE + ".Taker",
                         "Instrument.hasBand",
