@@ -24,7 +24,9 @@ A JVM with ZGC, 1.5 GB off the heap in huge pages and 15 more threads was killed
 The child runs `fgetc_unlocked` on an unbuffered stream, because `clone` calls a function with one argument, and there is no native code.
 `fgetc` would hold the stream's lock, for which `exit` waits.
 
-Learners have one too, for their subscribers.
+Only learners have one, where it cut the subscribers' silence at a kill from about 250 ms to 19. Matchers had one up to 8ce45a7c. At the venue's size their
+links then closed no sooner than the failure timeout, and three kills took 80 ms at the median against 17 with release 0.3.0. That the child caused this
+is suspected and not shown; it was removed because it showed no gain.
 
 ## Costs
 

@@ -81,7 +81,7 @@ below 5 ms, so that is the default.
 
 ## A minimum of 8 ms
 
-A crash is now [detected without the timeout](crash-detection.md), so the minimum decides only pauses and partitions. These are single runs at 150,000
+The choice assumed that a crash is [detected without the timeout](crash-detection.md), which did not hold under load. These are single runs at 150,000
 requests/s on one machine, of different commits, so they are an indication only.
 
 | minimum, ms | steal time, % | elections for silence without a fault | in, s | detection of a pause, ms |

@@ -21,7 +21,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
 
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
 
-    /** A crash needs no timeout, and a lower one causes elections without a fault. See journal/decisions/failure-detector.md. */
+    /** A lower one causes elections without a fault. See journal/decisions/failure-detector.md. */
     private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(8);
 
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);

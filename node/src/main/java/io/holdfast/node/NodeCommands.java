@@ -170,7 +170,6 @@ public final class NodeCommands {
             ClusterFile file = options.configOption.readFile();
             ClusterConfig config = faults.decorateConfig(file.readDefinitions().withKeySource(createKeySource(file)));
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.MATCHER, "matcher-" + index);
-            AddressSpaceHolder.startHolding();
             ClassPreloader.loadModules(List.of(
                     Environment.class, Messages.class, History.class, RaftLog.class, Engine.class, MatcherNode.class));
             return NodeRunner.runNode(config, nodeId, options.dataDirectory, environment -> {

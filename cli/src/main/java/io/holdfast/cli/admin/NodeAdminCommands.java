@@ -140,7 +140,11 @@ public final class NodeAdminCommands {
                 throw new IllegalArgumentException("force-recovery can lose acknowledged orders; start the absent "
                         + "matchers instead, or confirm with --accept-data-loss");
             }
-            if (namedMatcher == null && tryRecordLossThroughLeader(client, 1)) {
+            // A leader that was stalled or not yet elected in the first attempt would otherwise make the command fail.
+            if (namedMatcher == null
+                    && (tryRecordLossThroughLeader(client, 1)
+                            || (client.queryMatchers().findLeader().isPresent()
+                                    && tryRecordLossThroughLeader(client, 1)))) {
                 return;
             }
             Recovery recovery = recoverCluster(file, client, namedMatcher, RECOVERY_TIMEOUT);

@@ -14,19 +14,19 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class CrashDetectionTest {
-    private static final NodeId MATCHER = NodeId.ofMatcher(0);
+    private static final NodeId LEARNER = NodeId.ofLearner(0);
 
     @AutoClose
-    private final TestCluster cluster = TestCluster.startCluster(1, 1, "");
+    private final TestCluster cluster = TestCluster.startWithLearners(1, 1, "", _ -> {});
 
     /** The holder is stopped, so the order of the two events does not depend on timing. */
     @Test
-    void releasesPortAndDirectoryOfAKilledMatcherBeforeItsMemory() {
+    void releasesPortAndDirectoryOfAKilledLearnerBeforeItsMemory() {
         ProcessHandle holder = findHolder();
         Signal.STOP.sendTo(holder);
         try {
             waitUntil("the holder has stopped", () -> readStatus(holder).contains("State:\tT"));
-            cluster.getNodes().killNode(MATCHER);
+            cluster.getNodes().killNode(LEARNER);
             cluster.startAllNodes();
             assertThat(readStatus(holder)).contains("VmRSS");
         } finally {
@@ -36,16 +36,16 @@ class CrashDetectionTest {
 
         ProcessHandle nextHolder = findHolder();
         Signal.TERM.sendTo(nextHolder);
-        cluster.getNodes().getClient().findLeader();
-        cluster.getNodes().stopNode(MATCHER);
+        assertThat(cluster.getNodes().getClient().queryNode(LEARNER).state()).isNotNull();
+        cluster.getNodes().stopNode(LEARNER);
         waitUntil(
-                "the holder has ended with its matcher",
+                "the holder has ended with its learner",
                 () -> !readStatus(nextHolder).contains("VmRSS"));
     }
 
     private ProcessHandle findHolder() {
         List<ProcessHandle> children =
-                cluster.getNodes().findProcess(MATCHER).orElseThrow().children().toList();
+                cluster.getNodes().findProcess(LEARNER).orElseThrow().children().toList();
         assertThat(children).hasSize(1);
         assertThat(readStatus(children.getFirst())).contains("memory-holder");
         return children.getFirst();
