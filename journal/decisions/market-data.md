@@ -45,7 +45,7 @@ OrderIDs, one a step, and merges them as it publishes. One sort of 10 million wo
 | Encode all books between two batches | Stalls the live feed for the whole encoding. |
 | A second copy of the books on a thread that pauses | Doubles the memory and the work of every message. |
 | Encode an instrument just before its next change | One deep book stalls the feed. |
-| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 1,024 orders a step; with 512, a snapshot under peak load took 3.3 s. |
+| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 1,024 orders a step; with 512, a snapshot under peak load took 3.3 s, and with 1,024 it took 3.4 s on a host with more steal time, so no gain is shown. |
 
 SoupBinTCP 3.0 has no unsequenced packet from the server. So a snapshot is a SoupBinTCP session of its own, named `SNAPSHOT`.
 
@@ -72,6 +72,8 @@ A profile at 100,000 requests/s on a busy machine had the learner's engine at 49
 samples were in its hash maps and linked records. It now reads ahead for 64 events at a time. With 2 million orders and alternating removals and adds, an event took
 1,440 to 2,580 ns of CPU before (median 2,100) and 1,130 to 1,450 ns after (median 1,310), in four alternating runs of three rounds. The subscriber that verifies
 the books took 58% of a core there, so it may fall behind at three times the rate; it is not timed.
+
+The p99 to a subscriber is still about 130 ms beside a median of 8 ms. That stall is untraced; the learner's own snapshot is the first suspect.
 
 ## A learner's death
 
