@@ -93,6 +93,7 @@ One design decision each: the problem, every option with its numbers, and what f
 Runs and profiles, the worse ones included.
 
 - [Commit 03452766 against release 0.3.0](measurements/before-deferred-evictions.md)
+- [A venue from the release archive alone](measurements/deployment-from-the-archive.md)
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
 - [Attempts to break the feeds, load shedding, the order history and sites](measurements/feeds-overload-history-and-sites-check.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
