@@ -6,6 +6,7 @@ import com.paritytrading.nassau.soupbintcp.SoupBinTCP;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPClient;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPClientStatusListener;
 import io.holdfast.config.FeedEntry;
+import io.holdfast.marketdata.sbe.MessageHeaderDecoder;
 import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,6 +15,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -48,6 +50,16 @@ final class NassauFeedReader implements SoupBinTCPClientStatusListener, AutoClos
     List<DirectBuffer> readMessages(int messageCount) {
         receiveUntil(messageCount + " messages have arrived", () -> messages.size() >= messageCount);
         return messages;
+    }
+
+    /** Returns the first message since the login that has {@code templateId}, once there is one. */
+    DirectBuffer readFirstMessage(int templateId) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder();
+        Predicate<DirectBuffer> hasTemplate = message -> header.wrap(message, 0).templateId() == templateId;
+        receiveUntil(
+                "template " + templateId + " has arrived",
+                () -> messages.stream().anyMatch(hasTemplate));
+        return messages.stream().filter(hasTemplate).findFirst().orElseThrow();
     }
 
     void waitForDisconnect() {

@@ -92,7 +92,7 @@ class TradesTest {
             levels.waitForMessage("|279=2|269=2|278=" + tradeId + "|55=" + symbol + "|270=12|271=30|");
             assertThat(new TradeCancelledDecoder()
                             .wrapAndApplyHeader(
-                                    orders.readMessages(6).getLast(),
+                                    orders.readFirstMessage(TradeCancelledDecoder.TEMPLATE_ID),
                                     0,
                                     new io.holdfast.marketdata.sbe.MessageHeaderDecoder())
                             .tradeId())
@@ -240,7 +240,9 @@ class TradesTest {
             broker.expectResponse(formatBuy("C", symbol, 1, "49.95"), "150=0");
             InstrumentDefinedDecoder definition = new InstrumentDefinedDecoder()
                     .wrapAndApplyHeader(
-                            orders.readMessages(3).getLast(), 0, new io.holdfast.marketdata.sbe.MessageHeaderDecoder());
+                            orders.readFirstMessage(InstrumentDefinedDecoder.TEMPLATE_ID),
+                            0,
+                            new io.holdfast.marketdata.sbe.MessageHeaderDecoder());
             assertThat(definition.symbol()).isEqualTo(symbol);
             assertThat(definition.tickTableLength()).isEqualTo(2 * TickTable.ROW_LENGTH);
             assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))

@@ -211,9 +211,14 @@ class MaintenanceTest {
     @Test
     void keepsOutagesAndFailoversAcrossRestart() throws Exception {
         List<NodeId> matchers = nodes.getConfig().listNodes(NodeId.Kind.MATCHER);
+        Pattern completedTransfer =
+                Pattern.compile("( +[\\d.]+){6} +matcher-. +the leader handed over: it was asked to");
         try (VenueTraffic traffic = new VenueTraffic(cluster)) {
-            // A request joins a handover that is in progress, which the history lists with its own reason.
-            waitUntil("a requested handover", () -> transferLeader().contains("it was asked to"));
+            // A request joins a transfer that is in progress, which the history lists with its own reason. A transfer
+            // that another election overtakes is listed without a leader.
+            waitUntil(
+                    "a requested transfer",
+                    () -> completedTransfer.matcher(transferLeader()).find());
             matchers.forEach(nodes::pauseNode);
             Polling.sleepFor(Duration.ofSeconds(2));
             matchers.forEach(nodes::resumeNode);
@@ -237,7 +242,7 @@ class MaintenanceTest {
         assertThat(outages.getLast()).contains("was down");
         assertThat(runInProcess(cluster, "history", "failovers", "--limit=10000")
                         .assertExitCode(0))
-                .containsPattern("( +[\\d.]+){6} +matcher-. +the leader handed over: it was asked to");
+                .containsPattern(completedTransfer);
     }
 
     @ParameterizedTest
