@@ -87,6 +87,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Trading controls](decisions/trading-controls.md)
 - [Versions, membership and link checksums](decisions/versions.md)
 - [One warm-up for both kinds of node](decisions/warm-up.md)
+- [Zstandard contexts belong to threads](decisions/zstd-contexts.md)
 
 ## Measurements
 

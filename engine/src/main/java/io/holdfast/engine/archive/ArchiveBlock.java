@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.UnsupportedVersionException;
+import io.holdfast.platform.ZstdFrames;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.agrona.BitUtil;
@@ -37,8 +38,7 @@ public final class ArchiveBlock {
     static ArchiveBlock compressContent(
             DayId day, int index, boolean isLast, byte[] content, int contentLength, ExpandableArrayBuffer frame) {
         frame.checkLimit((int) Zstd.compressBound(contentLength));
-        int frameLength = (int) Zstd.compressByteArray(
-                frame.byteArray(), 0, frame.capacity(), content, 0, contentLength, COMPRESSION_LEVEL);
+        int frameLength = ZstdFrames.compressFrame(frame.byteArray(), 0, content, 0, contentLength, COMPRESSION_LEVEL);
         ByteBuffer bytes = ChunkFile.allocateBuffer(HEADER_LENGTH + frameLength)
                 .putInt(LENGTH_OFFSET, HEADER_LENGTH + frameLength)
                 .putInt(MAGIC_OFFSET, MAGIC)
@@ -103,7 +103,7 @@ public final class ArchiveBlock {
         int frameLength = bytes.capacity() - HEADER_LENGTH;
         byte[] content =
                 new byte[Math.clamp(Zstd.getFrameContentSize(getBytes(), HEADER_LENGTH, frameLength), 0, MAX_LENGTH)];
-        Zstd.decompressByteArray(content, 0, content.length, getBytes(), HEADER_LENGTH, frameLength);
+        ZstdFrames.decompressFrame(content, content.length, getBytes(), HEADER_LENGTH, frameLength);
         return content;
     }
 }

@@ -2,6 +2,7 @@ package io.holdfast.engine.store;
 
 import com.github.luben.zstd.Zstd;
 import io.holdfast.platform.AlignedBuffer.Source;
+import io.holdfast.platform.ZstdFrames;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -104,7 +105,7 @@ final class CompressedSegment {
         if (storedSize == 0) {
             Arrays.fill(content, (byte) 0);
         } else {
-            Zstd.decompressByteArray(content, 0, blockSize, storedBlock, CHECKSUM_SIZE, storedSize - CHECKSUM_SIZE);
+            ZstdFrames.decompressFrame(content, blockSize, storedBlock, CHECKSUM_SIZE, storedSize - CHECKSUM_SIZE);
         }
         loadedBlockIndex = blockIndex;
     }

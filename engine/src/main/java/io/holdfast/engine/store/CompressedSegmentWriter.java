@@ -4,9 +4,9 @@ import static io.holdfast.engine.store.CompressedSegment.CHECKSUM_SIZE;
 import static io.holdfast.engine.store.CompressedSegment.INDEX_COPY_COUNT;
 import static io.holdfast.platform.DiskFile.BLOCK_SIZE;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.ZstdFrames;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
@@ -65,7 +65,6 @@ final class CompressedSegmentWriter {
     /** The file that is being written. */
     final class Output implements AutoCloseable {
         private final DiskFile file;
-        private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
         private int blockCount;
         private int length = firstBlockOffset;
         private long outputOffset = head.capacity();
@@ -78,13 +77,8 @@ final class CompressedSegmentWriter {
         void appendSlice(byte[] slice) {
             for (int offset = 0; offset < slice.length; offset += blockSize) {
                 int storedSize = CHECKSUM_SIZE
-                        + context.compressByteArray(
-                                storedBlock,
-                                CHECKSUM_SIZE,
-                                storedBlock.length - CHECKSUM_SIZE,
-                                slice,
-                                offset,
-                                blockSize);
+                        + ZstdFrames.compressFrame(
+                                storedBlock, CHECKSUM_SIZE, slice, offset, blockSize, COMPRESSION_LEVEL);
                 ByteBuffer.wrap(storedBlock)
                         .order(ByteOrder.LITTLE_ENDIAN)
                         .putInt(CompressedSegment.computeChecksum(crc, storedBlock, storedSize, blockCount));
@@ -108,7 +102,6 @@ final class CompressedSegmentWriter {
 
         @Override
         public void close() {
-            context.close();
             file.close();
         }
 

@@ -2,6 +2,7 @@ package io.holdfast.matcher.channel;
 
 import com.github.luben.zstd.Zstd;
 import io.holdfast.consensus.ReplicatedLog;
+import io.holdfast.platform.ZstdFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -28,8 +29,8 @@ public final class EntryCodec {
         input.putBytes(0, buffer, offset, length);
         output.checkLimit(Integer.BYTES + maxFrameLength);
         output.putInt(0, MARKER);
-        int frameLength = (int) Zstd.compressByteArray(
-                output.byteArray(), Integer.BYTES, maxFrameLength, input.byteArray(), 0, length, COMPRESSION_LEVEL);
+        int frameLength = ZstdFrames.compressFrame(
+                output.byteArray(), Integer.BYTES, input.byteArray(), 0, length, COMPRESSION_LEVEL);
         return Integer.BYTES + frameLength < length
                 ? wrapResult(output, 0, Integer.BYTES + frameLength)
                 : wrapResult(buffer, offset, length);
@@ -45,8 +46,10 @@ public final class EntryCodec {
         int maxLength = Math.clamp(
                 Zstd.getFrameContentSize(input.byteArray(), 0, frameLength), 0, ReplicatedLog.MAX_ENTRY_LENGTH);
         output.checkLimit(maxLength);
-        return wrapResult(output, 0, (int)
-                Zstd.decompressByteArray(output.byteArray(), 0, maxLength, input.byteArray(), 0, frameLength));
+        return wrapResult(
+                output,
+                0,
+                ZstdFrames.decompressFrame(output.byteArray(), maxLength, input.byteArray(), 0, frameLength));
     }
 
     private DirectBuffer wrapResult(DirectBuffer buffer, int offset, int length) {

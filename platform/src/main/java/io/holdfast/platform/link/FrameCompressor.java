@@ -1,10 +1,8 @@
 package io.holdfast.platform.link;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.lang.ref.Cleaner;
+import io.holdfast.platform.ZstdFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -14,18 +12,9 @@ import org.agrona.ExpandableArrayBuffer;
  */
 final class FrameCompressor {
     private static final int COMPRESSION_LEVEL = 1;
-    private static final Cleaner CLEANER = Cleaner.create();
 
-    private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
-    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
     private final ExpandableArrayBuffer input = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
-
-    /** A simulated node crashes without closing anything, so the collector frees the native memory. */
-    FrameCompressor() {
-        CLEANER.register(this, compressor::close);
-        CLEANER.register(this, decompressor::close);
-    }
 
     DirectBuffer getOutput() {
         return output;
@@ -36,7 +25,8 @@ final class FrameCompressor {
         int maxLength = (int) Zstd.compressBound(length);
         queue.copyTail(length, input);
         output.checkLimit(maxLength);
-        int dataLength = compressor.compressByteArray(output.byteArray(), 0, maxLength, input.byteArray(), 0, length);
+        int dataLength =
+                ZstdFrames.compressFrame(output.byteArray(), 0, input.byteArray(), 0, length, COMPRESSION_LEVEL);
         if (Frames.PREFIX_LENGTH + dataLength < length && dataLength <= Frames.MAX_BLOCK_DATA_LENGTH) {
             queue.removeTail(length);
             queue.appendInt(Frames.encodePrefix(Frames.BLOCK_BASE + dataLength));
@@ -49,7 +39,7 @@ final class FrameCompressor {
         try {
             int maxLength = Math.clamp(Zstd.getFrameContentSize(data, offset, length), 0, Frames.MAX_EXPANDED_LENGTH);
             output.checkLimit(maxLength);
-            return decompressor.decompressByteArray(output.byteArray(), 0, maxLength, data, offset, length);
+            return ZstdFrames.decompressFrame(output.byteArray(), maxLength, data, offset, length);
         } catch (ZstdException e) {
             return Frames.DAMAGED;
         }
