@@ -141,6 +141,7 @@ Models' reviews of designs, proofs and changed tests.
 - [Review of two findings of the record checker](reviews/record-checker-review.md)
 - [Test changes for the records and the end of cluster versions 2 and 3](reviews/records-test-changes.md)
 - [Changed tests of refusals and of the recovery from an outage](reviews/refusal-test-changes.md)
+- [Review of the remaining test changes of 0.4.0](reviews/remaining-test-changes-of-0.4.0.md)
 - [Review of the test changes for bugs 113 to 133](reviews/review-of-test-changes-for-bugs-113-to-133.md)
 - [Review of the test changes for overload, history and sites](reviews/review-of-test-changes-for-overload-history-and-sites.md)
 - [Test changes for sites and isolation](reviews/sites-test-changes.md)

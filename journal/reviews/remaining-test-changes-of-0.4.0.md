@@ -1,0 +1,18 @@
+# Review of the remaining test changes of 0.4.0
+
+Model-made, by a reviewer who wrote none of the changes, from each commit's diff.
+
+| change | commit | verdict |
+| --- | --- | --- |
+| `OrderState` takes a good-till-date request without an ExpireDate for a day order | 4a902de0 | Allowed. `MessageEncoder` omits 59 under exactly that condition, so the checker now describes what was sent. It also requires such an order to expire. |
+| `ReleasedDataTest` adds three columns to the recorded rows | 085a6d78 | Allowed by issue 40's trade cancels, aggressor and trade date. Each has one fixed value, and every earlier column is still compared. |
+| `AnswerChecker` accepts a market order's cancel at the band, an expiry, and market status messages | 14614e7a, dd323101 | Allowed: those benchmarks now have bands and a close. The first needs a market order, and the second a closed day. It would accept the expiry of a GTC order, and it keeps no book, as its comment says. |
+| Quarantine seeds allow a learner to stop "without its quarantine", and empty its disk | 47b31b45 | Allowed by the last limit of docs/quarantine.md. **Wider than its reason:** it does not require that the learner was cut off or had a corrected build. No matcher may stop so, and the feeds are still compared. |
+| `OrderChecker` excuses rejected held cancels only in a session with a quarantined cancel | 4d8a4f39 | Narrower than before. It still covers that session's other orders, which the manual does not. |
+| `SimulatedFeedTest` moves its `TIMEOUT` row into two tests | 05893765 | Stricter: 150 ms instead of 1,100, with the same comparison. The row's bound remains for a single learner. |
+| `DefinitionsTest` expects 8 ms | 302b0058 | It follows a changed default that docs/configuration.md states. It is an equality, as before. |
+| The benchmarks' targets: a fault's median 20 ms and maximum 50, a transfer 10 ms, `matcher-rate` 800,000/s | c4f4c560, dd323101 | Each is the number in issue 37 or 36. The first two now cover the whole fault, and the onset has new targets of 8 and 15 ms. |
+| `Simulation` skips the market's checks after a failure | 085a6d78 | No looser: the seed has failed already. Its report can lack further violations. |
+| `PlantedBugTest` mutates `findExceededLimit` | 1212dbd6 | As strict: it is the call that the validator makes, and the same violation must show. |
+| `CrashDetectionTest` runs on a learner | d4513026 | Allowed: matchers no longer have the child process that it tests. After the holder's SIGTERM, `state()` is only required to be non-null, where `findLeader` needed an answer. **That assertion also holds for an unreachable learner.** |
+| `BackupTest` and `ReleasedDataTest` wait for as many recovering matchers as are configured | c7dee483 | Stricter: `allMatch` also held for those that had answered so far. |
