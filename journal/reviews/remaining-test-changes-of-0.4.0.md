@@ -14,5 +14,5 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | The benchmarks' targets: a fault's median 20 ms and maximum 50, a transfer 10 ms, `matcher-rate` 800,000/s | c4f4c560, dd323101 | Each is the number in issue 37 or 36. The first two now cover the whole fault, and the onset has new targets of 8 and 15 ms. |
 | `Simulation` skips the market's checks after a failure | 085a6d78 | No looser: the seed has failed already. Its report can lack further violations. |
 | `PlantedBugTest` mutates `findExceededLimit` | 1212dbd6 | As strict: it is the call that the validator makes, and the same violation must show. |
-| `CrashDetectionTest` runs on a learner | d4513026 | Allowed: matchers no longer have the child process that it tests. After the holder's SIGTERM, `state()` is only required to be non-null, where `findLeader` needed an answer. **That assertion also holds for an unreachable learner.** |
+| `CrashDetectionTest` runs on a learner | d4513026 | Allowed: matchers no longer have the child process that it tests. It still needs the node's answer after the holder's SIGTERM, since an unreachable node has no state. |
 | `BackupTest` and `ReleasedDataTest` wait for as many recovering matchers as are configured | c7dee483 | Stricter: `allMatch` also held for those that had answered so far. |
