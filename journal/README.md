@@ -509,6 +509,7 @@ One bug each: its symptom, cause, fix and test.
 - [With TLS, the socket of a stalled reader stayed open](bugs/bug-tls-stalled-reader-stays-open.md)
 - [A host with another language got the wrong exit code for a full disk](bugs/bug-translated-error-texts.md)
 - [Two cut-off gateways with slow clocks kept the venue refusing orders](bugs/bug-two-slow-clocks-prolong-outage.md)
+- [Two designated successors split the vote in every term](bugs/bug-two-successors-split-every-vote.md)
 - [An undone drain printed "is drained"](bugs/bug-undone-drain-reports-success.md)
 - [A node gave up its valid key for one that was not listed](bugs/bug-unlisted-private-key.md)
 - [At the storage limit, a cut-off gateway's pending notice got no outcome](bugs/bug-unstored-outcome-lost-in-partition.md)

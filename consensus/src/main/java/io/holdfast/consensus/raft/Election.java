@@ -162,6 +162,8 @@ final class Election {
             if (!log.isVoteDurable()) {
                 detector.restartTimer(nowNs);
             } else if (nowNs - detector.getDeadlineNs() >= 0) {
+                // Members that know different successors would split the vote in every term.
+                replica.successorIndex = ReplicatedLog.NO_NODE;
                 startSuspicion(ElectionCause.ELECTION_TIMEOUT, nowNs);
             }
         }

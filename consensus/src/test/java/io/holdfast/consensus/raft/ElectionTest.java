@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
+import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,40 @@ class ElectionTest {
             assertThat(seeded.waitForLeaderOtherThan(oldLeader)).isLessThan(14 * MS);
             assertThat(seeded.getLog(seeded.findLeader()).getTerm()).isEqualTo(oldTerm + 1);
         }
+    }
+
+    /** A cut-off successor misses the designation of another. Both then rank first, and each is nearer to one of the other two voters. */
+    @Test
+    void electsALeaderInTheSecondTermAfterTwoSuccessorsHaveSplitTheVote() {
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(200 * MS);
+        SimulatedNode oldSuccessor = listFollowers(RaftLog::isSuccessor).getFirst();
+        network.partition(cluster.getNode(leader), oldSuccessor);
+        cluster.waitUntil(
+                "another successor", () -> listFollowers(RaftLog::isSuccessor).size() == 2);
+        cluster.runFor(MS);
+        List<SimulatedNode> successors = listFollowers(RaftLog::isSuccessor);
+        List<SimulatedNode> voters = listFollowers(log -> !log.isSuccessor());
+        LinkConditions distantLink = LinkConditions.IDEAL.withDelayNs(MS);
+        for (int index = 0; index < 2; index++) {
+            network.setLinkConditions(successors.get(index), voters.get(index), distantLink);
+            network.setLinkConditions(successors.get(index), successors.get(1 - index), distantLink);
+        }
+        voters.forEach(SimulatedNode::pause);
+        cluster.getNode(leader).powerOff();
+        cluster.runFor(30 * MS);
+        voters.forEach(SimulatedNode::resume);
+
+        cluster.waitForLeaderOtherThan(leader);
+
+        assertThat(cluster.getLog(cluster.findLeader()).getTerm()).isEqualTo(term + 2);
+    }
+
+    private List<SimulatedNode> listFollowers(Predicate<RaftLog> condition) {
+        return IntStream.range(0, 5)
+                .filter(member -> member != leader && condition.test(cluster.getLog(member)))
+                .mapToObj(cluster::getNode)
+                .toList();
     }
 
     @Test
