@@ -7,6 +7,6 @@
 **Fix:** `local up` exits with 4 and leaves the nodes running. `force-recovery` waits for a leader that has recorded the loss. It exits with 3 without
 a leader, and with 1 without that record. It used to print any note of the leader as the result.
 
-**Test:** `ForcedRecoveryTest`, on real processes.
+**Test:** `ForcedRecoveryTest`, on real processes. `LateLeaderRecoveryTest` has a leader that appears only after the command's first status query.
 
 **Cost:** A restore script that runs `local up` before `resume` must accept code 4. The changelog says so.
