@@ -455,6 +455,7 @@ One bug each: its symptom, cause, fix and test.
 - [A restarted gateway's Logon reply was numbered below its backup's Logout](bugs/bug-reply-below-logout-of-backup.md)
 - [Held requests were misordered at large sequence numbers and epochs](bugs/bug-request-position-width.md)
 - [Requests behind a gap got no response](bugs/bug-requests-behind-gap-unanswered.md)
+- [A resend followed a later `mifid_fields`](bugs/bug-resend-follows-later-mifid-setting.md)
 - [A resend never reached the leader while every follower refused it](bugs/bug-resend-never-asks-leader.md)
 - [A drain before an unserved ResendRequest lost fills at the next reset](bugs/bug-resend-request-crosses-drain.md)
 - [A ResendRequest that crossed the Logout of a scheduled reset was ignored](bugs/bug-resend-request-crosses-scheduled-reset.md)
@@ -510,6 +511,7 @@ One bug each: its symptom, cause, fix and test.
 - [A host with another language got the wrong exit code for a full disk](bugs/bug-translated-error-texts.md)
 - [Two cut-off gateways with slow clocks kept the venue refusing orders](bugs/bug-two-slow-clocks-prolong-outage.md)
 - [Two designated successors split the vote in every term](bugs/bug-two-successors-split-every-vote.md)
+- [An operator's command uncrossed while the venue was closed](bugs/bug-uncross-while-closed.md)
 - [An undone drain printed "is drained"](bugs/bug-undone-drain-reports-success.md)
 - [A node gave up its valid key for one that was not listed](bugs/bug-unlisted-private-key.md)
 - [At the storage limit, a cut-off gateway's pending notice got no outcome](bugs/bug-unstored-outcome-lost-in-partition.md)

@@ -28,9 +28,22 @@ did not happen, and 39=2 keeps meaning that 14 equals 38.
 
 The report needs the fill's ExecID. A fixed field would add 8 bytes to every report, so trade reports alone get a last variable field.
 
+## The reference price
+
+At first a cancel left the band's reference price alone. After fifteen erroneous trades that had doubled a price, the band then still refused every order at the true price.
+
+| option | verdict |
+| --- | --- |
+| The operator sets the price afterwards | A second step that nothing asks for, and the closing price and the auction's tie-break stay wrong without it. |
+| The command searches for the instrument's previous trade | For a quiet instrument, which is the usual case, that reads the whole day. |
+| A ring of the last prices for each instrument | A second cache line for each trade, and wrong beyond its length. |
+| **The buyer's fill holds the previous trade's ID and price** | Chosen: 16 bytes of the store for each trade, and one more write to a line that the trade writes anyway. |
+
+The command copies both values into `CancelTrade`, and the engine keeps them with the cancelled ID. While the instrument's last trade is a cancelled one, it steps back.
+
 ## Limits
 
 - On the day on which cluster version 5 is activated, a search for the first indexed trade or an earlier one reads the day from its start.
-- The band's reference price is not taken back, because the price before the trade is not known.
+- The centre of a static band stays when all trades of its auction are cancelled. The next trade outside it starts an auction, which moves it.
 - `OrderTracker.mayNameChangedOrder` takes an order without fills for unchanged, and a trade cancel can restore that state. A pending notice in an
   outage right after a Logon could then have an outdated quantity. No seed has shown it.

@@ -806,6 +806,7 @@
            description="The last version in which the session was disabled, or 0. A gateway can miss that version"/>
     <data name="definition" id="3" type="Payload"
            description="A DefineSession"/>
+    <data name="mifidChanges" id="5" type="Payload" sinceVersion="5" description="As MifidChanges.java lays it out"/>
   </sbe:message>
 
   <!-- Sent after a Logon to its gateway and the previous owner, when the owner must log the session out, for a stale Subscribe, and for QuerySession. -->
@@ -1642,6 +1643,8 @@
     <field name="sellSessionId" id="8" type="int32"/>
     <field name="sellOrderId" id="9" type="int64"/>
     <field name="sellExecId" id="10" type="int64"/>
+    <field name="previousTradeId" id="12" type="int64" description="From the buyer's fill, like the next field"/>
+    <field name="previousPrice" id="13" type="int64"/>
     <data name="reason" id="11" type="Text"/>
   </sbe:message>
 

@@ -4,6 +4,7 @@ import io.holdfast.engine.matching.InstrumentAdjuster;
 import io.holdfast.engine.matching.VenueControls;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.MifidChanges;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.DefineCalendarDecoder;
 import io.holdfast.protocol.sbe.DefineFirmDecoder;
@@ -108,8 +109,12 @@ final class DefinitionApplier {
         boolean isNew = knownId == SessionDirectory.NOT_FOUND;
         if (isNew || !state.directory.hasFingerprint(knownId, session.fileFingerprint())) {
             if (!isNew) {
-
                 state.dropCopyScopes.prepareRedefinition(knownId, session);
+                if (state.directory.changesMifidFields(knownId, session)) {
+                    state.directory.addMifidChange(
+                            knownId,
+                            new MifidChanges.Change(state.matching.getLastExecId(), state.sessions.getEpoch(knownId)));
+                }
             }
             int sessionId = state.directory.defineSession(senderCompId, session.firm(), buffer, offset, length);
             if (isNew) {

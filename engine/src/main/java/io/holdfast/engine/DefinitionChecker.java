@@ -128,8 +128,7 @@ final class DefinitionChecker {
             }
         }
         // A connection keeps the format that it began with, and the audit must know that format.
-        boolean changesFormat = state.version.isAtLeast(ClusterVersion.V5)
-                && (current.mifidFields() == Flag.TRUE) != (session.mifidFields() == Flag.TRUE);
+        boolean changesFormat = state.directory.changesMifidFields(sessionId, session);
         return (changesIdentity || changesFormat) && state.sessions.isLoggedOn(sessionId)
                 ? DefinitionConflict.IDENTITY_WHILE_LOGGED_ON
                 : state.dropCopyScopes.findConflict(sessionId, session, firm);

@@ -6,7 +6,6 @@ import io.holdfast.engine.matching.OperatorCancel;
 import io.holdfast.engine.matching.OrderFilter;
 import io.holdfast.engine.matching.Supervision;
 import io.holdfast.engine.matching.order.Instrument;
-import io.holdfast.protocol.AuctionTimes;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -79,10 +78,7 @@ final class SupervisionApplier {
             instrumentsByPreviousPhase
                     .computeIfAbsent(auctions.getPhase(instrument.index()), _ -> new ArrayList<>())
                     .add(instrument);
-            auctions.setPhase(
-                    instrument.index(),
-                    phase.get(),
-                    command.durationNs() > 0 ? timestampNs + command.durationNs() : AuctionTimes.NEVER);
+            auctions.setPhase(instrument.index(), phase.get(), timestampNs, command.durationNs());
             budget.chargeOperations(OPERATIONS_PER_INSTRUMENT);
             if (budget.isExhausted() && !pendingInstruments.isEmpty()) {
                 return null;

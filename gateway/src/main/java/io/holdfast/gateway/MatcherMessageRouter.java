@@ -10,6 +10,7 @@ import io.holdfast.gateway.session.Preloader;
 import io.holdfast.gateway.session.SessionDirectory;
 import io.holdfast.gateway.session.SessionEntry;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.MifidChanges;
 import io.holdfast.protocol.sbe.BudgetStateDecoder;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
 import io.holdfast.protocol.sbe.HistoryReadDecoder;
@@ -151,10 +152,14 @@ final class MatcherMessageRouter {
     private void onSessionDefinition(DirectBuffer buffer, int offset) {
         definition.wrapAndApplyHeader(buffer, offset, header);
         int definitionOffset = definition.limit() + SessionDefinitionDecoder.definitionHeaderLength();
+        definition.skipDefinition();
+        byte[] mifidChanges = new byte[definition.mifidChangesLength()];
+        definition.getMifidChanges(mifidChanges, 0, mifidChanges.length);
         directory.defineSession(
                 definition.sessionId(),
                 definition.version(),
                 definition.disabledVersion(),
-                SessionDefinition.decodeMessage(buffer, definitionOffset));
+                SessionDefinition.decodeMessage(buffer, definitionOffset),
+                MifidChanges.decodeBytes(mifidChanges));
     }
 }

@@ -28,6 +28,10 @@ public final class TradeFields {
     /** Only a trade cancel has it. */
     private static final int EXEC_REF_ID_OFFSET = 4;
 
+    // Only the buyer's fill has these: what the trade has replaced as its instrument's last trade and reference price.
+    private static final int PREVIOUS_TRADE_ID_OFFSET = 4;
+    private static final int PREVIOUS_PRICE_OFFSET = 12;
+
     private TradeFields() {}
 
     public static boolean isTradeReport(byte execType) {
@@ -47,6 +51,15 @@ public final class TradeFields {
         return offset + size;
     }
 
+    /** Extends the field of a buyer's fill, and returns the offset after it. */
+    public static int appendPreviousTrade(MutableDirectBuffer buffer, int offset, long tradeId, long referencePrice) {
+        int size = PREVIOUS_PRICE_OFFSET + Long.BYTES;
+        buffer.putByte(offset, (byte) (size - 1));
+        buffer.putLong(offset + PREVIOUS_TRADE_ID_OFFSET, tradeId, LITTLE_ENDIAN);
+        buffer.putLong(offset + PREVIOUS_PRICE_OFFSET, referencePrice, LITTLE_ENDIAN);
+        return offset + size;
+    }
+
     /** Like the other getters, it takes any report, and keeps the decoder's position. */
     public static byte getLiquidity(ReportDecoder report) {
         return hasField(report) ? report.buffer().getByte(findField(report) + LIQUIDITY_OFFSET) : NO_LIQUIDITY;
@@ -62,6 +75,22 @@ public final class TradeFields {
     public static long getExecRefId(ReportDecoder report) {
         return report.execType() == EXEC_TYPE_TRADE_CANCEL
                 ? report.buffer().getLong(findField(report) + EXEC_REF_ID_OFFSET, LITTLE_ENDIAN)
+                : 0;
+    }
+
+    /** Returns 0 if no trade had set the reference price before that of {@code buyFill}. */
+    public static long getPreviousTradeId(ReportDecoder buyFill) {
+        return getLongOrZero(buyFill, PREVIOUS_TRADE_ID_OFFSET);
+    }
+
+    /** Returns the reference price before the trade of {@code buyFill}, or 0. */
+    public static long getPreviousPrice(ReportDecoder buyFill) {
+        return getLongOrZero(buyFill, PREVIOUS_PRICE_OFFSET);
+    }
+
+    private static long getLongOrZero(ReportDecoder report, int offset) {
+        return hasField(report) && report.buffer().getByte(findField(report)) >= offset
+                ? report.buffer().getLong(findField(report) + offset, LITTLE_ENDIAN)
                 : 0;
     }
 

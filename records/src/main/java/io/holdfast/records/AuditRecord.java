@@ -134,7 +134,11 @@ record AuditRecord(SessionIdentities sessions, DelayIndex delays, int sessionId,
         if (message.isPossResend()) {
             writer.putFlag(Tags.POSS_RESEND, true);
         }
-        encoder.writeFields(writer, body, 0, session.fixVersion(), session.hasMifidFields(), findOriginCompId());
+        // Unlike the other settings, mifid_fields applies as it was when the message was created.
+        SessionIdentity atCreation = isReport()
+                ? sessions.findIdentity(sessionId, wrapReport().execId()).orElse(session)
+                : sessions.getIdentityAt(sessionId, getTransactTimeNs(), -1);
+        encoder.writeFields(writer, body, 0, session.fixVersion(), atCreation.hasMifidFields(), findOriginCompId());
         return formatFields(new String(bytes, 0, writer.finish(), StandardCharsets.ISO_8859_1));
     }
 

@@ -4,7 +4,9 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.TickTable;
+import io.holdfast.simulation.InstrumentCommands.Effect;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -40,6 +42,7 @@ final class AdjustmentFeature implements MarketFeature {
                 ? TickTable.NONE
                 : new TickTable(List.of(new TickTable.Row(100 * Messages.PRICE_SCALE, 2 * old.tickSize())));
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[InstrumentDefinition.MAX_ENCODED_LENGTH]);
+        boolean isDelisted = random.nextInt(3) == 0;
         int length = new InstrumentDefinition(
                         old.symbol(),
                         old.tickSize(),
@@ -51,15 +54,13 @@ final class AdjustmentFeature implements MarketFeature {
                         old.band(),
                         old.identifiers(),
                         table,
-                        /* delisted= */ random.nextInt(3) == 0)
+                        isDelisted)
                 .encodeAdjustment(buffer, 0, /* resetsReferencePrice= */ false, "simulation");
-        config.sessions()
-                .forEach(session -> simulation.declaredFaults.firstOperatorCancelNsByFirm.merge(
-                        session.firm(), simulation.getBrokerTimeNs(), Math::min));
-        simulation
-                .cluster
-                .findLeader()
-                .ifPresent(leader -> SimulatedOperator.commitCommand(
-                        simulation.simulator, leader, new UnsafeBuffer(buffer, 0, length), () -> {}));
+        InstrumentCommands.commitCommand(
+                simulation,
+                config.instruments().indexOf(old),
+                isDelisted ? Set.of(Effect.CANCELS_ORDERS) : Set.of(Effect.CANCELS_ORDERS, Effect.LIFTS_HALT),
+                new UnsafeBuffer(buffer, 0, length),
+                () -> {});
     }
 }

@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 /** In a quarter of the seeds one firm has a limit on executed notional, which it is likely to reach. */
 final class DailyLimitFeature implements MarketFeature {
     private final RandomGenerator random;
-    private String firm = "";
 
     DailyLimitFeature(RandomGenerator random) {
         this.random = random;
@@ -21,7 +20,7 @@ final class DailyLimitFeature implements MarketFeature {
             return plan;
         }
         ClusterConfig config = plan.config();
-        firm = Draws.drawValue(random, config.sessions()).firm();
+        String firm = Draws.drawValue(random, config.sessions()).firm();
         long limit = Draws.drawValue(random, List.of(30_000, 100_000, 300_000));
         List<FirmDefinition> firms = config.controls().firms().stream()
                 .map(definition -> definition.firm().equals(firm)
@@ -34,13 +33,5 @@ final class DailyLimitFeature implements MarketFeature {
                 plan.machines(),
                 plan.matcherOptions(),
                 plan.maxInFlightCount());
-    }
-
-    /** The limit cancels a sell that would trade above its own price, which no request explains. */
-    @Override
-    public void scheduleCommands(Simulation simulation) {
-        if (!firm.isEmpty()) {
-            simulation.declaredFaults.firstOperatorCancelNsByFirm.put(firm, Long.MIN_VALUE);
-        }
     }
 }

@@ -20,16 +20,12 @@ final class DeclaredFaults {
     /** When a kill switch may have entered the log, on the brokers' clock. */
     final Map<String, Interval> killSwitchesByFirm = new HashMap<>();
 
-    /** On the brokers' clock. */
-    final Map<String, Long> firstOperatorCancelNsByFirm = new HashMap<>();
+    final InstrumentCommands instrumentCommands = new InstrumentCommands();
 
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
 
     final List<FailedRequest> quarantinedRequests = new ArrayList<>();
     final Set<String> sessionsWithQuarantinedCancel = new HashSet<>();
-
-    /** From then on, on the brokers' clock, an incoming order may cancel one that an auction has left beyond the price band. */
-    long firstBandedAuctionNs = Long.MAX_VALUE;
 
     long maxClockErrorNs;
 

@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.check.VenueEvents;
 import io.holdfast.loadgen.history.SessionProfile;
+import io.holdfast.simulation.InstrumentCommands.Effect;
 import java.util.List;
 import java.util.Map;
 
@@ -14,12 +15,10 @@ import java.util.Map;
 record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<String, LeaseUsage> leasesBySession)
         implements VenueEvents {
     @Override
-    public boolean mayCancelOrders(String firm, Interval interval) {
+    public boolean mayCancelOrders(String firm, short symbol, Interval interval) {
         Interval killSwitch = simulation.declaredFaults.killSwitchesByFirm.get(firm);
         return (killSwitch != null && killSwitch.overlaps(interval))
-                || interval.endNs()
-                        >= simulation.declaredFaults.firstOperatorCancelNsByFirm.getOrDefault(firm, Long.MAX_VALUE)
-                || interval.endNs() >= simulation.declaredFaults.firstBandedAuctionNs
+                || getCommands().mayCancelOrders(firm, symbol, interval)
                 || maySuspendFirm(firm, interval);
     }
 
@@ -62,6 +61,21 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     }
 
     @Override
+    public boolean mayEndAuction(short symbol, Interval interval) {
+        return getCommands().mayBeInForce(symbol, Effect.SETS_AUCTION_END, Effect.CLEARS_AUCTION_END, interval);
+    }
+
+    @Override
+    public boolean mayBeHalted(short symbol, Interval interval) {
+        return getCommands().mayBeInForce(symbol, Effect.HALTS, Effect.LIFTS_HALT, interval);
+    }
+
+    @Override
+    public boolean isHalted(short symbol, Interval interval) {
+        return getCommands().isInForce(symbol, Effect.HALTS, Effect.LIFTS_HALT, interval);
+    }
+
+    @Override
     public boolean mayHaveForeignOrders() {
         return false;
     }
@@ -71,5 +85,9 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
         return simulation.mayReadSlowly(session)
                 || maySuspendFirm(session.firm(), interval)
                 || leasesBySession.get(session.name()).mayBeExhausted(interval);
+    }
+
+    private InstrumentCommands getCommands() {
+        return simulation.declaredFaults.instrumentCommands;
     }
 }

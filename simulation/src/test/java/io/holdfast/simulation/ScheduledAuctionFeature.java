@@ -48,7 +48,10 @@ final class ScheduledAuctionFeature implements MarketFeature {
     @Override
     public void finishCommands(Simulation simulation) {
         if (isUsed) {
-            simulation.simulator.runFor(2 * AUCTION_SECONDS * SECOND_NS);
+            // Orders at the opening and at the close can cross in any later auction.
+            long lastEndNs = (SCHEDULED_SECONDS + 1 + AUCTION_SECONDS) * SECOND_NS;
+            simulation.simulator.runFor(
+                    Math.max(0, lastEndNs - simulation.simulator.getNowNs()) + 2 * AUCTION_SECONDS * SECOND_NS);
         }
     }
 

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.CommandResultDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.simulation.InstrumentCommands.Effect;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -115,7 +116,8 @@ final class SupervisionFeature implements MarketFeature {
                 simulation.getBrokerTimeNs(),
                 new ArrayList<>());
         cancels.add(cancel);
-        simulation.declaredFaults.firstOperatorCancelNsByFirm.merge(cancel.firm(), cancel.firstSentNs(), Math::min);
+        InstrumentCommands.Command declared = simulation.declaredFaults.instrumentCommands.addCommand(
+                cancel.firm(), cancel.symbolIndex(), Set.of(Effect.CANCELS_ORDERS), cancel.firstSentNs());
         CancelOrdersEncoder payload = new CancelOrdersEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .firm(cancel.firm())
@@ -136,15 +138,19 @@ final class SupervisionFeature implements MarketFeature {
                                     simulation.simulator,
                                     leader,
                                     new UnsafeBuffer(command.buffer(), 0, command.limit()),
-                                    reply -> recordReply(cancel, reply))));
+                                    reply -> recordReply(
+                                            cancel,
+                                            reply,
+                                            () -> declared.markConfirmed(simulation.getBrokerTimeNs())))));
         }
     }
 
-    private static void recordReply(Cancel cancel, DirectBuffer reply) {
+    private static void recordReply(Cancel cancel, DirectBuffer reply, Runnable onSuccess) {
         CommandResultDecoder result =
                 new CommandResultDecoder().wrapAndApplyHeader(reply, 0, new MessageHeaderDecoder());
         if (result.outcome() == CommandOutcome.OK) {
             cancel.orderCounts().add(result.affectedCount());
+            onSuccess.run();
         }
     }
 }

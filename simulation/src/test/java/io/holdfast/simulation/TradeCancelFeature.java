@@ -5,6 +5,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.CancelTradeEncoder;
 import io.holdfast.protocol.sbe.ListTradesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -143,6 +144,8 @@ final class TradeCancelFeature implements MarketFeature {
                 .sellSessionId(sell.sessionId())
                 .sellOrderId(sell.orderId())
                 .sellExecId(sell.execId())
+                .previousTradeId(TradeFields.getPreviousTradeId(buy))
+                .previousPrice(TradeFields.getPreviousPrice(buy))
                 .reason("simulation");
         return new UnsafeBuffer(command.buffer(), 0, command.limit());
     }

@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -71,13 +72,7 @@ final class PhaseCommand extends AdminCommand {
                     .toList();
             return new RowEditor.Edit(command, () -> {
                 saveHalts(file, selected, phase == Phase.HALTED);
-                if (phase == Phase.CONTINUOUS) {
-                    new MarketClient(client)
-                            .waitForUncross(selected.stream()
-                                    .map(InstrumentDefinition::symbol)
-                                    .collect(Collectors.toSet()));
-                }
-                printResult(selected.size());
+                printResult(selected.size(), phase == Phase.CONTINUOUS ? waitForUncross(client, selected) : 0);
             });
         });
     }
@@ -104,12 +99,28 @@ final class PhaseCommand extends AdminCommand {
         return Duration.ofSeconds(durationS);
     }
 
-    private void printResult(int instrumentCount) {
+    /** Returns how many auctions remain, as they do while the venue is closed. */
+    private static long waitForUncross(OperatorClient client, List<InstrumentDefinition> instruments) {
+        MarketClient market = new MarketClient(client);
+        Set<String> symbols =
+                instruments.stream().map(InstrumentDefinition::symbol).collect(Collectors.toSet());
+        market.waitForUncross(symbols);
+        return market.countAuctions(symbols);
+    }
+
+    private void printResult(int instrumentCount, long remainingAuctionCount) {
         String name = phase.name().toLowerCase(Locale.ROOT);
         output.printResult(
                 "The phase of " + instrumentCount + (instrumentCount == 1 ? " instrument" : " instruments") + " is "
-                        + name + ".",
-                new Row().addValue("phase", name).addValue("instruments", instrumentCount));
+                        + name
+                        + (remainingAuctionCount == 0
+                                ? "."
+                                : ", but " + remainingAuctionCount
+                                        + " remain in an auction. Nothing uncrosses while the venue is closed."),
+                new Row()
+                        .addValue("phase", name)
+                        .addValue("instruments", instrumentCount)
+                        .addValue("remaining_auctions", remainingAuctionCount));
     }
 
     static void saveHalts(ClusterFile file, List<InstrumentDefinition> instruments, boolean isHalted) {

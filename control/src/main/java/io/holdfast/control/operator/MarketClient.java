@@ -8,6 +8,7 @@ import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.BookLevelDecoder;
 import io.holdfast.protocol.sbe.CancelOrdersEncoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -91,6 +92,15 @@ public final class MarketClient {
                     CommandException.UNAVAILABLE,
                     "the auction's end is committed, and its uncross still waits for overdue cancels or for 'holdfast resume'");
         }
+    }
+
+    /** Counts the instruments among {@code symbols} that are in an auction and not halted. */
+    public long countAuctions(Set<String> symbols) {
+        return client.listInstrumentStates().stream()
+                .filter(listed -> listed.auctionKind() != AuctionKind.NONE
+                        && !listed.definition().halted())
+                .filter(listed -> symbols.contains(listed.definition().symbol()))
+                .count();
     }
 
     public Book readBook(String symbol) {

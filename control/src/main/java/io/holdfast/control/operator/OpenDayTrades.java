@@ -76,6 +76,8 @@ public final class OpenDayTrades {
     private Trade readTrade(long tradeId) {
         Trade.Fill buy = null;
         Trade.Fill sell = null;
+        long previousTradeId = 0;
+        long previousPrice = 0;
         for (ReportDecoder report = readNextReport();
                 report != null && report.tradeId() <= tradeId;
                 report = readNextReport()) {
@@ -85,6 +87,8 @@ public final class OpenDayTrades {
             Trade.Fill fill = new Trade.Fill(report.sessionId(), report.orderId(), report.execId());
             if (report.side() == SIDE_BUY) {
                 buy = fill;
+                previousTradeId = TradeFields.getPreviousTradeId(report);
+                previousPrice = TradeFields.getPreviousPrice(report);
             } else {
                 sell = fill;
             }
@@ -92,7 +96,15 @@ public final class OpenDayTrades {
                 report.skipClOrdId();
                 report.skipOrigClOrdId();
                 return new Trade(
-                        dayNumber, tradeId, report.symbol(), report.lastPrice(), report.lastQuantity(), buy, sell);
+                        dayNumber,
+                        tradeId,
+                        report.symbol(),
+                        report.lastPrice(),
+                        report.lastQuantity(),
+                        buy,
+                        sell,
+                        previousTradeId,
+                        previousPrice);
             }
         }
         requireComplete();

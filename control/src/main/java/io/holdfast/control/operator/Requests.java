@@ -116,6 +116,8 @@ public final class Requests {
                 .sellSessionId(trade.sell().sessionId())
                 .sellOrderId(trade.sell().orderId())
                 .sellExecId(trade.sell().execId())
+                .previousTradeId(trade.previousTradeId())
+                .previousPrice(trade.previousPrice())
                 .reason(reason)
                 .limit());
     }

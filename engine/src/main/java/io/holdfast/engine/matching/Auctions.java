@@ -117,20 +117,26 @@ public final class Auctions {
                 endTimeNs);
     }
 
-    /** Applies an operator's command. {@code endTimeNs} is that of an auction. */
-    public void setPhase(int instrumentIndex, InstrumentPhase phase, long endTimeNs) {
+    /** Applies an operator's command. {@code durationNs} is that of an auction, or 0. No new end lies outside the opening hours. */
+    public void setPhase(int instrumentIndex, InstrumentPhase phase, long timestampNs, long durationNs) {
+        long endTimeNs = durationNs > 0 ? state.hours.confineToHours(timestampNs + durationNs) : AuctionTimes.NEVER;
         AuctionKind kind = table.getKind(instrumentIndex);
         switch (phase) {
             case HALTED ->
                 changePhase(instrumentIndex, /* isHalted= */ true, kind, table.getEndTimeNs(instrumentIndex));
             case AUCTION -> changePhase(instrumentIndex, /* isHalted= */ false, AuctionKind.OPENING, endTimeNs);
-            case CLOSING_AUCTION -> changePhase(instrumentIndex, /* isHalted= */ false, AuctionKind.CLOSING, endTimeNs);
+            case CLOSING_AUCTION ->
+                changePhase(
+                        instrumentIndex,
+                        /* isHalted= */ false,
+                        AuctionKind.CLOSING,
+                        Math.min(endTimeNs, state.hours.confineToHours(AuctionTimes.NEVER)));
             default ->
                 changePhase(
                         instrumentIndex,
                         /* isHalted= */ false,
                         kind,
-                        kind == AuctionKind.NONE ? 0 : AuctionTimes.IMMEDIATELY);
+                        kind == AuctionKind.NONE ? 0 : findEarliestEndNs(instrumentIndex, timestampNs));
         }
     }
 
@@ -187,6 +193,13 @@ public final class Auctions {
             untrackAuction(previous);
         }
         publishInstrument(previous, current);
+    }
+
+    /** While the venue is closed, only an uncross that is already due goes ahead, such as that of the closing auction. */
+    private long findEarliestEndNs(int instrumentIndex, long timestampNs) {
+        return table.getEndTimeNs(instrumentIndex) <= timestampNs
+                ? AuctionTimes.IMMEDIATELY
+                : state.hours.confineToHours(AuctionTimes.IMMEDIATELY);
     }
 
     /** It yields before each search, which bounds a step however small the books are. */

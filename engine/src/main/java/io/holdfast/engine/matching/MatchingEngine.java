@@ -133,7 +133,10 @@ public final class MatchingEngine {
         supervision = new Supervision(state, closer, sweeps, reports);
         auctions = new Auctions(state, closer, matcher, statusPublisher, reports, UNCROSS_QUANTA_PER_ENTRY * quantum);
         quarantine = new QuarantinedRequests(
-                memory, state, resolver, index -> auctions.setPhase(index, InstrumentPhase.HALTED, /* endTimeNs= */ 0));
+                memory,
+                state,
+                resolver,
+                index -> auctions.setPhase(index, InstrumentPhase.HALTED, /* timestampNs= */ 0, /* durationNs= */ 0));
         auctionSchedule = new AuctionSchedule(memory, state, auctions, controls);
         feedSessions = new FeedSessions(
                 state.bookEvents,

@@ -293,7 +293,9 @@ final class OrderMatcher {
         int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getVisibleQuantity(maker));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
-        if (taker.hasBand || state.rules.storesEveryTradePrice()) {
+        if (state.rules.storesEveryTradePrice()) {
+            recordLastTrade(orders.getInstrumentIndex(maker), tradeId, price);
+        } else if (taker.hasBand) {
             state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
@@ -304,6 +306,13 @@ final class OrderMatcher {
         if (!orders.isOpen(taker.order)) {
             taker.order = 0;
         }
+    }
+
+    /** Must precede the trade's fills. */
+    void recordLastTrade(int instrumentIndex, long tradeId, long price) {
+        reports.setPreviousTrade(
+                state.bands.getLastTradeId(instrumentIndex), state.bands.getReferencePrice(instrumentIndex));
+        state.bands.setLastTrade(instrumentIndex, tradeId, price);
     }
 
     void fillOrder(int sessionId, int order, long tradeId, int quantity, long price, byte liquidity) {
@@ -362,7 +371,8 @@ final class OrderMatcher {
         if (orders.canRest(order)) {
             if (taker.hasBand && isBeyondBand(order)) {
                 // Its own fills at better prices have moved the band away from it.
-                state.bands.setReferencePrice(orders.getInstrumentIndex(order), orders.getPrice(order));
+                int index = orders.getInstrumentIndex(order);
+                state.bands.setLastTrade(index, state.bands.getLastTradeId(index), orders.getPrice(order));
             }
             state.sessionOrders.addOrder(taker.sessionId, order);
             icebergs.hideQuantity(order);

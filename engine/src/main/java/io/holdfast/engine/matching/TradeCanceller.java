@@ -9,37 +9,43 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.CancelTradeDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import java.util.Objects;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Cancels trades of the open day, each once. The state holds only their IDs. See journal/decisions/trade-cancel.md. */
+/** Cancels trades of the open day, each once. The state holds only the cancelled ones. See journal/decisions/trade-cancel.md. */
 public final class TradeCanceller {
     private static final int COUNT_ROW = 0;
+
+    // The columns, as in CancelTrade.
+    private static final int TRADE_ID = 0;
+    private static final int PREVIOUS_TRADE_ID = 1;
+    private static final int PREVIOUS_PRICE = 2;
+    private static final int COLUMN_COUNT = 4;
 
     private final MatchingState state;
     private final Orders orders;
     private final OrderCloser closer;
     private final ReportWriter reports;
 
-    /** The count, and then the IDs. */
+    /** The count, and then a row for each cancelled trade. */
     private final LongTable table;
 
-    private final LongHashSet cancelledTradeIds = new LongHashSet();
+    private final Long2LongHashMap rowsByTradeId = new Long2LongHashMap(COUNT_ROW);
 
     TradeCanceller(StateMemory memory, MatchingState state, OrderCloser closer, ReportWriter reports) {
         this.state = state;
         this.orders = state.orders;
         this.closer = closer;
         this.reports = reports;
-        table = new LongTable(memory, "matching.cancelledTrades", 1);
+        table = new LongTable(memory, "matching.cancelledTrades", COLUMN_COUNT);
         for (long row = 1; row <= table.getValue(COUNT_ROW, 0); row++) {
-            cancelledTradeIds.add(table.getValue(row, 0));
+            rowsByTradeId.put(table.getValue(row, TRADE_ID), row);
         }
     }
 
     /** {@code command} must be of the open day. Returns null while an order is being read from the history. */
     public @Nullable CommandOutcome cancelTrade(CancelTradeDecoder command, long timestampNs) {
-        if (cancelledTradeIds.contains(command.tradeId())) {
+        if (rowsByTradeId.containsKey(command.tradeId())) {
             return CommandOutcome.CONFLICT;
         }
         if (!isWellFormed(command)) {
@@ -55,8 +61,8 @@ public final class TradeCanceller {
         if (buyOrder == 0 || sellOrder == 0 || !orders.isBuy(buyOrder) || orders.isBuy(sellOrder)) {
             return CommandOutcome.NOT_FOUND;
         }
-        table.setValue(table.addValue(COUNT_ROW, 0, 1), 0, command.tradeId());
-        cancelledTradeIds.add(command.tradeId());
+        storeCancel(command);
+        revertReferencePrice(orders.getInstrumentIndex(buyOrder));
         reports.setTimestamp(timestampNs);
         cancelFill(buyOrder, command, command.buyExecId());
         cancelFill(sellOrder, command, command.sellExecId());
@@ -66,15 +72,34 @@ public final class TradeCanceller {
     }
 
     void closeDay() {
-        if (!cancelledTradeIds.isEmpty()) {
+        if (!rowsByTradeId.isEmpty()) {
             table.setValue(COUNT_ROW, 0, 0);
-            cancelledTradeIds.clear();
+            rowsByTradeId.clear();
+        }
+    }
+
+    private void storeCancel(CancelTradeDecoder command) {
+        long row = table.addValue(COUNT_ROW, 0, 1);
+        table.setValue(row, TRADE_ID, command.tradeId());
+        table.setValue(row, PREVIOUS_TRADE_ID, command.previousTradeId());
+        table.setValue(row, PREVIOUS_PRICE, command.previousPrice());
+        rowsByTradeId.put(command.tradeId(), row);
+    }
+
+    /** Goes back to the last trade that is not cancelled. The IDs fall, so the loop ends. */
+    private void revertReferencePrice(int instrumentIndex) {
+        while (rowsByTradeId.containsKey(state.bands.getLastTradeId(instrumentIndex))) {
+            long row = rowsByTradeId.get(state.bands.getLastTradeId(instrumentIndex));
+            state.bands.restoreLastTrade(
+                    instrumentIndex, table.getValue(row, PREVIOUS_TRADE_ID), table.getValue(row, PREVIOUS_PRICE));
         }
     }
 
     private boolean isWellFormed(CancelTradeDecoder command) {
         return command.tradeId() > 0
                 && command.tradeId() <= state.counters.getLastTradeId()
+                && command.previousTradeId() < command.tradeId()
+                && command.previousPrice() >= 0
                 && command.price() > 0
                 && command.quantity() > 0
                 && state.policies.isDefined(command.buySessionId())

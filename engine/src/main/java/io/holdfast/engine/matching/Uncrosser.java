@@ -158,7 +158,7 @@ final class Uncrosser {
         if (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder)) {
             int quantity = Math.min(orders.getLeavesQuantity(buyOrder), orders.getLeavesQuantity(sellOrder));
             long tradeId = state.counters.allocateTradeId();
-            state.bands.setReferencePrice(instrumentIndex, price);
+            matcher.recordLastTrade(instrumentIndex, tradeId, price);
             icebergs.publishAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
             matcher.fillOrder(buyerId, buyOrder, tradeId, quantity, price, TradeFields.AUCTION);
             matcher.fillOrder(sellerId, sellOrder, tradeId, quantity, price, TradeFields.AUCTION);

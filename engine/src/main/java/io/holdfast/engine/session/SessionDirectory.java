@@ -7,6 +7,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.MifidChanges;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -41,6 +42,7 @@ public final class SessionDirectory {
     private final PagedRegion definitions;
     private final NameTable senderCompIds;
     private final NameTable firms;
+    private final MifidChangeTable mifidChanges;
     private final NavigableMap<Long, Integer> sessionIdsByVersion = new TreeMap<>();
     private long directoryVersion;
     private final ActiveVersion activeVersion;
@@ -60,6 +62,7 @@ public final class SessionDirectory {
         this.definitions = memory.getRegion("directory.definitions");
         this.senderCompIds = new NameTable(memory, "directory.sender-comp-ids");
         this.firms = new NameTable(memory, "directory.firms");
+        this.mifidChanges = new MifidChangeTable(memory);
         for (int sessionId = 0; sessionId < getSessionCount(); sessionId++) {
             addToIndexes(sessionId);
         }
@@ -193,17 +196,29 @@ public final class SessionDirectory {
         return sessionId;
     }
 
+    /** Tells whether {@code definition} has another {@code mifid_fields} than the stored one. */
+    public boolean changesMifidFields(int sessionId, DefineSessionDecoder definition) {
+        return activeVersion.isAtLeast(ClusterVersion.V5)
+                && (readDefinition(sessionId).mifidFields() == Flag.TRUE) != (definition.mifidFields() == Flag.TRUE);
+    }
+
+    public void addMifidChange(int sessionId, MifidChanges.Change change) {
+        mifidChanges.addChange(sessionId, change);
+    }
+
     /** Writes a SessionDefinition message, with the stored fingerprint, and returns its length. */
     public int encodeDefinition(int sessionId, MutableDirectBuffer buffer, int offset) {
         int length = loadDefinition(sessionId);
         scratch.putLong(
                 Messages.HEADER_LENGTH + DefineSessionDecoder.fileFingerprintEncodingOffset(),
                 getFingerprint(sessionId));
+        byte[] changes = mifidChanges.getChanges(sessionId).encodeBytes();
         encoder.wrapAndApplyHeader(buffer, offset, headerEncoder)
                 .sessionId(sessionId)
                 .version(getVersion(sessionId))
                 .disabledVersion(rows.getValue(sessionId, DISABLED_VERSION))
-                .putDefinition(scratch, 0, length);
+                .putDefinition(scratch, 0, length)
+                .putMifidChanges(changes, 0, changes.length);
         return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 

@@ -83,7 +83,7 @@ public final class StateLayout {
                 matching.supersededBarriers matching.supersededBarriers.buckets matching.supersededBarriers.overflow
                 matching.supersededBarriers.sessions matching.positions.excessSeqNums matching.clOrdIds.displaced
                 """);
-        addRegions(new Region(1, ClusterVersion.V5), "feed.session");
+        addRegions(new Region(1, ClusterVersion.V5), "feed.session directory.mifid-changes");
         addRegions(new Region(1, ClusterVersion.V5), "quarantine.requests");
         addRegions(new Region(1, ClusterVersion.V5), "matching.commandResults matching.symbolBarriers.latest");
         addRegions(

@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The venue is open from second 10 to 100, with auctions until 20 and from 90, whose last 5 s are random. */
 class AuctionScheduleTest {
@@ -110,6 +112,36 @@ class AuctionScheduleTest {
         advanceToSecond(weekSeconds + 10);
         assertReports(fixture.applyUncross());
         advanceToSecond(weekSeconds + 20);
+        assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CONTINUOUS, 0", "AUCTION, 5", "CLOSING_AUCTION, 5"})
+    void commandWhileTheVenueIsClosedUncrossesAfterTheNextOpen(InstrumentPhase phase, int durationS) {
+        int weekSeconds = 7 * TradingCalendar.SECONDS_PER_DAY;
+        advanceToSecond(50);
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(createBuy(0, "b", 5, 12), createSell(1, "s", 5, 12));
+        advanceToSecond(200);
+        fixture.setPhase(phase, toNanos(durationS));
+
+        advanceToSecond(300);
+        assertReports(fixture.applyUncross());
+        advanceToSecond(weekSeconds + 10);
+        assertReports(fixture.applyUncross());
+        advanceToSecond(weekSeconds + 20);
+        assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AUCTION, 600", "CLOSING_AUCTION, 0"})
+    void operatorsAuctionEndsWithTheOpeningHoursAtTheLatest(InstrumentPhase phase, int durationS) {
+        advanceToSecond(95);
+        fixture.setPhase(phase, toNanos(durationS));
+        fixture.submitRequests(createBuy(0, "b", 5, 12), createSell(1, "s", 5, 12));
+        advanceToSecond(101);
+        // The uncross is due, so this command does not postpone it.
+        fixture.setPhase(InstrumentPhase.CONTINUOUS);
         assertReports(fixture.applyUncross(), "b F/2 5@12", "s F/2 5@12");
     }
 

@@ -11,9 +11,9 @@ import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.version.ActiveVersion;
-import io.holdfast.protocol.AuctionTimes;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.CancelTradeDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -150,6 +150,10 @@ public final class MatchingFixture {
 
     /** {@code changes} sets the fields that differ from those of AAA. */
     public CommandOutcome defineInstrument(String symbol, Consumer<DefineInstrumentEncoder> changes) {
+        return defineInstrument(symbol, TickTable.NONE, changes);
+    }
+
+    CommandOutcome defineInstrument(String symbol, TickTable tickTable, Consumer<DefineInstrumentEncoder> changes) {
         changes.accept(new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
                 .fileFingerprint(0)
@@ -169,10 +173,14 @@ public final class MatchingFixture {
                 .cancelsOrders(Flag.FALSE)
                 .delisted(Flag.FALSE)
                 .symbol(symbol)
-                .putTickTable(new byte[0], 0, 0)
+                .putTickTable(tickTable.encodeBytes(), 0, tickTable.rows().size() * TickTable.ROW_LENGTH)
                 .reason(""));
-        return engine.defineInstrument(
-                new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()));
+        DefineInstrumentDecoder definition =
+                new DefineInstrumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        while (!engine.getAdjuster().runCancelStep(definition, timestampNs)) {
+            resumeCount++;
+        }
+        return engine.defineInstrument(definition);
     }
 
     public void defineFirm(int firmId, long maxOpenNotional) {
@@ -244,7 +252,7 @@ public final class MatchingFixture {
                 ++timestampNs));
     }
 
-    CommandOutcome cancelTrade(long tradeId) {
+    public CommandOutcome cancelTrade(long tradeId) {
         CancelTradeDecoder command = new CancelTradeDecoder()
                 .wrapAndApplyHeader(
                         new UnsafeBuffer(tradeReports.encodeCancel(0, tradeId)), 0, new MessageHeaderDecoder());
@@ -392,7 +400,11 @@ public final class MatchingFixture {
     }
 
     void setPhase(InstrumentPhase phase) {
-        engine.getAuctions().setPhase(1, phase, AuctionTimes.NEVER);
+        setPhase(phase, 0);
+    }
+
+    void setPhase(InstrumentPhase phase, long durationNs) {
+        engine.getAuctions().setPhase(1, phase, timestampNs, durationNs);
     }
 
     /** Applies one UncrossAuctions. */

@@ -25,6 +25,7 @@ class MatchingPropertiesTest {
     private static final int VERSION_5_FROM_START = -2;
     private static final int VERSION_5_WITH_AUCTIONS = -3;
     private static final int VERSION_5_WITH_ORDER_TERMS = -4;
+    private static final int VERSION_5_WITH_ADJUSTMENTS = -5;
     private static final int VERSION_5_WITH_CONTROLS = -10;
 
     /** Version 2 is activated at the start, in the middle or never. */
@@ -61,6 +62,13 @@ class MatchingPropertiesTest {
         compareWithModel(seed, quantum, VERSION_5_WITH_ORDER_TERMS, RequestGenerator::generateDeepBookRequest);
     }
 
+    @Property(seed = "469", tries = 80, shrinking = ShrinkingMode.OFF)
+    void tickTablesAndDelistingAgreeWithReferenceModel(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        compareWithModel(seed, quantum, VERSION_5_WITH_ADJUSTMENTS, RequestGenerator::generateRequest);
+        compareWithModel(seed, quantum, VERSION_5_WITH_ADJUSTMENTS, RequestGenerator::generateDeepBookRequest);
+    }
+
     @Property(seed = "453", tries = 150, shrinking = ShrinkingMode.OFF)
     void staticBandAndDailyLimitAgreeWithReferenceModel(
             @ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
@@ -82,7 +90,9 @@ class MatchingPropertiesTest {
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
         comparison.usesOrderTerms = activationStep == VERSION_5_WITH_ORDER_TERMS
                 || (activationStep == VERSION_5_WITH_CONTROLS && seed % 2 == 0);
-        comparison.usesAuctionOnlyOrders = activationStep == VERSION_5_WITH_ORDER_TERMS && seed % 2 == 0;
+        comparison.usesAuctionOnlyOrders = (activationStep == VERSION_5_WITH_ORDER_TERMS
+                        || activationStep == VERSION_5_WITH_ADJUSTMENTS)
+                && seed % 2 == 0;
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == activationStep) {
                 comparison.activateVersion2();
@@ -110,6 +120,9 @@ class MatchingPropertiesTest {
             }
             if (activationStep <= VERSION_5_FROM_START && random.nextInt(30) == 0) {
                 comparison.cancelRandomTrade();
+            }
+            if (activationStep == VERSION_5_WITH_ADJUSTMENTS && random.nextInt(150) == 0) {
+                comparison.adjustInstrument(generator.getPriceStep());
             }
             int sessionId = random.nextInt(SESSION_COUNT);
             switch (random.nextInt(300)) {

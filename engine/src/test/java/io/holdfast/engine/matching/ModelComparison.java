@@ -7,6 +7,7 @@ import io.holdfast.engine.matching.TestReport.OrderState;
 import io.holdfast.protocol.AttributeFormat;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TickTable;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.Reason;
@@ -98,16 +99,42 @@ final class ModelComparison {
         model.tradeCount = lastUsedId;
     }
 
+    /** Also lists AAA again. */
     void setHalted(boolean isHalted) {
-        fixture.defineInstrument(
+        defineInstrument(isHalted, /* isDelisted= */ false, /* cancelsOrders= */ false);
+    }
+
+    /** Delists AAA, or gives it another tick table. Either cancels its orders. */
+    void adjustInstrument(long priceStep) {
+        boolean isDelisted = random.nextInt(3) == 0;
+        model.tickSizesByPrice.clear();
+        for (int rowCount = random.nextInt(3); rowCount > 0; rowCount--) {
+            model.tickSizesByPrice.put(priceStep * random.nextInt(22), priceStep * random.nextInt(1, 4));
+        }
+        defineInstrument(/* isHalted= */ false, isDelisted, /* cancelsOrders= */ true);
+        model.cancelInstrumentOrders("AAA", isDelisted ? Reason.INSTRUMENT_DELISTED : Reason.INSTRUMENT_ADJUSTED);
+        addActualReports(fixture.takeReports());
+        compareReports();
+    }
+
+    private void defineInstrument(boolean isHalted, boolean isDelisted, boolean cancelsOrders) {
+        TickTable tickTable = new TickTable(model.tickSizesByPrice.entrySet().stream()
+                .map(row -> new TickTable.Row(row.getKey(), row.getValue()))
+                .toList());
+        CommandOutcome outcome = fixture.defineInstrument(
                 "AAA",
+                tickTable,
                 encoder -> encoder.halted(Messages.toFlag(isHalted))
+                        .delisted(Messages.toFlag(isDelisted))
+                        .cancelsOrders(Messages.toFlag(cancelsOrders))
                         .referencePrice(model.controls.definedPrice)
                         .staticBandBasisPoints(model.controls.staticBasisPoints)
                         .volatilityAuctionS(3600));
+        assertThat(outcome).isEqualTo(CommandOutcome.OK);
         model.haltedSymbols.clear();
-        if (isHalted) {
-            model.haltedSymbols.add("AAA");
+        model.delistedSymbols.clear();
+        if (isDelisted || isHalted) {
+            (isDelisted ? model.delistedSymbols : model.haltedSymbols).add("AAA");
         }
     }
 
@@ -127,8 +154,11 @@ final class ModelComparison {
         return !model.auctionSymbols.isEmpty();
     }
 
-    /** Starts an auction of AAA, or ends it. Either ends a halt. */
+    /** Starts an auction of AAA, or ends it. Either ends a halt. The command refuses a delisted instrument. */
     void toggleAuction() {
+        if (!model.delistedSymbols.isEmpty()) {
+            return;
+        }
         model.haltedSymbols.clear();
         if (model.auctionSymbols.add("AAA")) {
             boolean isClosing = usesAuctionOnlyOrders && random.nextBoolean();

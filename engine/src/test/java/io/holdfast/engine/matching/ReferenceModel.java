@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -32,6 +34,11 @@ final class ReferenceModel {
 
     final Map<Integer, TestPolicy> policies = new HashMap<>();
     final Set<String> haltedSymbols = new HashSet<>();
+    final Set<String> delistedSymbols = new HashSet<>();
+
+    /** The tick size of AAA from each price on. */
+    final NavigableMap<Long, Long> tickSizesByPrice = new TreeMap<>();
+
     final Set<String> auctionSymbols = new HashSet<>();
     final ReferenceControls controls = new ReferenceControls();
     LocalDate tradeDate = LocalDate.of(2030, 1, 30);
@@ -53,7 +60,8 @@ final class ReferenceModel {
     /** The value is null for a ClOrdID without an order. */
     private final Map<Key, Order> ordersByClOrdId = new HashMap<>();
 
-    private final Map<String, Long> lastPrices = new HashMap<>();
+    /** The trades of each symbol that have not been cancelled, also those of earlier days. */
+    private final Map<String, List<Fill>> fillsBySymbol = Map.of("AAA", new ArrayList<>(), "BBB", new ArrayList<>());
 
     private long inboundSeqNum;
     private long orderCount;
@@ -160,6 +168,7 @@ final class ReferenceModel {
 
     void cancelTrade(Trade trade) {
         trades.remove(trade);
+        fillsBySymbol.values().forEach(fills -> fills.remove(trade.fill));
         for (long orderNumber : List.of(trade.buyOrderNumber, trade.sellOrderNumber)) {
             Order order = ordersByClOrdId.values().stream()
                     .filter(candidate -> candidate != null && candidate.orderId == orderNumber)
@@ -182,6 +191,17 @@ final class ReferenceModel {
         ordersByClOrdId.values().removeIf(order -> order == null || !order.isOpen());
         cancelOrders(order -> hasPassed(order.entry.expireDate, tradeDate.plusDays(1)), Reason.END_OF_DAY);
         tradeDate = tradeDate.plusDays(1);
+    }
+
+    /** Cancels the bids, the offers, and then the orders that wait for the opening and for the close. */
+    void cancelInstrumentOrders(String symbol, Reason reason) {
+        listAuctionOrders(symbol, true, 1).forEach(order -> cancelOrder(order, reason));
+        listAuctionOrders(symbol, false, Long.MAX_VALUE).forEach(order -> cancelOrder(order, reason));
+        auctionOnlyOrders.stream()
+                .filter(order -> order.isOpen() && order.entry.symbol.equals(symbol))
+                .sorted(Comparator.comparing(order -> order.entry.timeInForce == TimeInForce.AT_THE_CLOSE))
+                .toList()
+                .forEach(order -> cancelOrder(order, reason));
     }
 
     void unparkOrders(String symbol, TimeInForce timeInForce) {
@@ -491,8 +511,14 @@ final class ReferenceModel {
         return taker.entry.timeInForce == TimeInForce.FILL_OR_KILL || taker.entry.minQuantity != 0;
     }
 
+    private long findTickSize(String symbol, long price) {
+        Map.Entry<Long, Long> row = symbol.equals("AAA") ? tickSizesByPrice.floorEntry(price) : null;
+        return row != null ? row.getValue() : TICK_SIZES.getOrDefault(symbol, 1);
+    }
+
     private long getReferencePrice(String symbol) {
-        return lastPrices.getOrDefault(symbol, symbol.equals("AAA") ? controls.definedPrice : 0);
+        List<Fill> fills = fillsBySymbol.get(symbol);
+        return !fills.isEmpty() ? fills.getLast().price() : symbol.equals("AAA") ? controls.definedPrice : 0;
     }
 
     /** Returns the firm's daily limit, less what it has executed and what it has resting. */
@@ -518,7 +544,7 @@ final class ReferenceModel {
     private void executeTrade(Order first, Order second, long quantity, long price) {
         Fill fill = new Fill(++tradeCount, quantity, price);
         boolean isInAuction = auctionSymbols.contains(first.entry.symbol);
-        lastPrices.put(first.entry.symbol, price);
+        fillsBySymbol.get(first.entry.symbol).add(fill);
         trades.add(new Trade(fill, (first.isBuy() ? first : second).orderId, (first.isBuy() ? second : first).orderId));
         for (Order order : List.of(first, second)) {
             order.filledQuantity += fill.quantity();
@@ -583,6 +609,7 @@ final class ReferenceModel {
                                 && hasTarget
                                 && request.timeInForce != TimeInForce.UNCHANGED
                                 && request.timeInForce != target.entry.timeInForce),
+                Map.entry(Reason.INSTRUMENT_DELISTED, hasTerms && delistedSymbols.contains(request.symbol)),
                 Map.entry(Reason.INSTRUMENT_HALTED, hasTerms && haltedSymbols.contains(request.symbol)),
                 Map.entry(
                         Reason.IMMEDIATE_ORDER_IN_AUCTION,
@@ -597,7 +624,7 @@ final class ReferenceModel {
                         Reason.INVALID_PRICE,
                         (isNew || isReplace)
                                 && (request.price > MatchingFixture.MAX_PRICE
-                                        || request.price % TICK_SIZES.getOrDefault(request.symbol, 1) != 0)),
+                                        || request.price % findTickSize(request.symbol, request.price) != 0)),
                 Map.entry(
                         Reason.QUANTITY_LIMIT,
                         hasTerms && policy.maxQuantity() != 0 && request.quantity > policy.maxQuantity()),

@@ -22,6 +22,10 @@ final class RequestGenerator {
         quantityStep = chooseValue(10L, 10L, MatchingFixture.MAX_QUANTITY / 10);
     }
 
+    long getPriceStep() {
+        return priceStep;
+    }
+
     long getMiddlePrice() {
         return 11 * priceStep;
     }

@@ -15,6 +15,9 @@ import org.agrona.ExpandableArrayBuffer;
 public final class TradeReports {
     private record Fill(int sessionId, long orderId, long execId, long price, int quantity) {}
 
+    private record PreviousTrade(long tradeId, long price) {}
+
+    private final Map<Long, PreviousTrade> previousTradesById = new HashMap<>();
     private final Map<Long, Fill> buysByTradeId = new HashMap<>();
     private final Map<Long, Fill> sellsByTradeId = new HashMap<>();
 
@@ -22,6 +25,12 @@ public final class TradeReports {
         Map<Long, Fill> fills = report.side() == '1' ? buysByTradeId : sellsByTradeId;
         if (report.execType() == 'F') {
             fills.put(report.tradeId(), toFill(report, report.execId()));
+            if (report.side() == '1') {
+                previousTradesById.put(
+                        report.tradeId(),
+                        new PreviousTrade(
+                                TradeFields.getPreviousTradeId(report), TradeFields.getPreviousPrice(report)));
+            }
         } else if (report.execType() == 'H') {
             assertThat(toFill(report, TradeFields.getExecRefId(report))).isEqualTo(fills.get(report.tradeId()));
         }
@@ -43,6 +52,8 @@ public final class TradeReports {
                 .sellSessionId(sell.sessionId)
                 .sellOrderId(sell.orderId)
                 .sellExecId(sell.execId)
+                .previousTradeId(previousTradesById.get(tradeId).tradeId)
+                .previousPrice(previousTradesById.get(tradeId).price)
                 .reason("erroneous")
                 .limit();
         return Arrays.copyOf(buffer.byteArray(), length);

@@ -24,7 +24,7 @@ final class MessageEncoder {
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final int sessionId;
     private final SessionIdentity identity;
-    private final boolean hasMifidFields;
+    private final SessionEntry entry;
     private final ReportDecoder report = new ReportDecoder();
 
     MessageEncoder(
@@ -40,9 +40,7 @@ final class MessageEncoder {
         this.directory = directory;
         this.sessionId = sessionId;
         this.identity = identity;
-        hasMifidFields = Objects.requireNonNull(directory.findEntry(sessionId))
-                .getDefinition()
-                .mifidFields();
+        entry = Objects.requireNonNull(directory.findEntry(sessionId));
     }
 
     FixWriter beginMessage(ByteQueue queue, int msgType, long seqNum) {
@@ -87,7 +85,8 @@ final class MessageEncoder {
                 : Objects.requireNonNull(directory.findEntry(ownerId))
                         .getDefinition()
                         .senderCompId();
-        reportEncoder.writeFields(writer, buffer, offset, identity.getVersion(), hasMifidFields, originCompId);
+        reportEncoder.writeFields(
+                writer, buffer, offset, identity.getVersion(), entry.hasMifidFields(buffer, offset), originCompId);
         finishMessage(queue);
     }
 

@@ -3,6 +3,7 @@ package io.holdfast.gateway.session;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.gateway.admission.FirmAccount;
 import io.holdfast.gateway.admission.VenueLimits;
+import io.holdfast.protocol.MifidChanges;
 import io.holdfast.protocol.sbe.FirmSpreadDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HistoryReadDecoder;
@@ -74,7 +75,11 @@ public final class SessionDirectory {
 
     /** Stores {@code definition}, unless a later version is already held, and logs out a session that was disabled meanwhile. */
     public void defineSession(
-            int sessionId, long definitionVersion, long disabledVersion, SessionDefinition definition) {
+            int sessionId,
+            long definitionVersion,
+            long disabledVersion,
+            SessionDefinition definition,
+            MifidChanges mifidChanges) {
         if (definitionVersion <= version) {
             return;
         }
@@ -84,6 +89,7 @@ public final class SessionDirectory {
         SessionEntry entry =
                 entriesById.computeIfAbsent(sessionId, (int id) -> new SessionEntry(id, definition, firm, limits));
         entry.setDefinition(definition, firm);
+        entry.setMifidChanges(mifidChanges);
         entriesByCompId.put(definition.senderCompId(), entry);
         ActiveSession active = entry.getActive();
         boolean wasDisabled = entry.raiseDisabledVersion(disabledVersion);

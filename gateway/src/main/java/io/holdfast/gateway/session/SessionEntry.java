@@ -6,6 +6,8 @@ import io.holdfast.fix.session.LogonRequest;
 import io.holdfast.fix.session.SessionIdentity;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.admission.VenueLimits;
+import io.holdfast.protocol.MifidChanges;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A configured FIX session, and what outlives its connections at this gateway. */
@@ -14,6 +16,7 @@ public final class SessionEntry {
     private final SessionAdmission admission;
     private final DeliveryGapTimer gapTimer = new DeliveryGapTimer();
     private SessionDefinition definition;
+    private MifidChanges mifidChanges = MifidChanges.NONE;
     private FirmEntry firm;
     private @Nullable ActiveSession active;
     private int lastOwnedEpoch;
@@ -85,6 +88,15 @@ public final class SessionEntry {
         definition = newDefinition;
         firm = newFirm;
         joinFirm();
+    }
+
+    void setMifidChanges(MifidChanges changes) {
+        mifidChanges = changes;
+    }
+
+    /** Tells whether the stored message at {@code offset} goes out with its MiFID II fields. */
+    boolean hasMifidFields(DirectBuffer buffer, int offset) {
+        return definition.mifidFields() ^ mifidChanges.hasOppositeSetting(buffer, offset);
     }
 
     private void joinFirm() {

@@ -7,7 +7,6 @@ import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +24,8 @@ final class CancelChecker {
     private final SessionProfile profile;
     private final GatewayRecords records;
     private final VenueEvents venueEvents;
-    private final BitSet selfTradeCancels;
+    private final VenueRules rules;
+    private final MakerCancels makerCancels;
     private final Findings findings;
     private final Disconnects disconnects;
 
@@ -37,19 +37,20 @@ final class CancelChecker {
 
     private final List<OvertakenMassCancel> overtakenMassCancels = new ArrayList<>();
 
-    /** Adds the event index of each cancel that only self-trade prevention can explain to {@code selfTradeCancels}. */
+    /** Adds each cancel that only another session's order can explain to {@code makerCancels}. */
     CancelChecker(
             SessionHistory history,
             Disconnects disconnects,
             GatewayRecords records,
-            VenueEvents venueEvents,
-            BitSet selfTradeCancels,
+            CheckOptions options,
+            MakerCancels makerCancels,
             Findings findings) {
         this.history = history;
         this.profile = history.getProfile();
         this.records = records;
-        this.venueEvents = venueEvents;
-        this.selfTradeCancels = selfTradeCancels;
+        this.venueEvents = options.events();
+        this.rules = options.rules();
+        this.makerCancels = makerCancels;
         this.findings = findings;
         this.disconnects = disconnects;
         Event event = new Event();
@@ -80,13 +81,22 @@ final class CancelChecker {
         boolean hasCause = isExpiry
                 ? venueEvents.mayCloseDay(lifetime) && (order.mayExpire() || Codes.isAuctionOnly(order.timeInForce))
                 : Codes.isAuctionOnly(order.timeInForce)
-                        || venueEvents.mayCancelOrders(profile.firm(), lifetime)
+                        || venueEvents.mayCancelOrders(profile.firm(), order.symbol, lifetime)
+                        || mayExceedDailyLimit(order, report)
                         || hasMassCancelBetween(order, report)
                         || (isCancelledOnDisconnect(order)
                                 && disconnects.mayCancelBetween(order.lastRequestIndex, report.getIndex()));
-        if (!hasCause && !isExpiry && profile.selfTradePrevention()) {
-            selfTradeCancels.set(report.getIndex());
-        } else if (!hasCause) {
+        if (hasCause) {
+            return;
+        }
+        boolean mayBeSelfTrade = !isExpiry && profile.selfTradePrevention();
+        boolean mayBeBeyondBand = !isExpiry
+                && venueEvents.mayHaveAuctions()
+                && rules.instruments().get(order.symbol).band().basisPoints() != 0;
+        makerCancels.selfTradeIndexes().set(report.getIndex(), mayBeSelfTrade);
+        if (mayBeBeyondBand) {
+            makerCancels.bandedPriceTicksByIndex().put(report.getIndex(), order.priceTicks);
+        } else if (!mayBeSelfTrade) {
             findings.addViolation(ViolationKind.UNEXPECTED_CANCEL, report, "no request or disconnect explains it");
         }
     }
@@ -111,6 +121,19 @@ final class CancelChecker {
                                 && event.getExecType() == Codes.REPLACED
                                 && event.getLink() > massCancel.requestIndex()
                                 && order.hasOrderIdOf(event));
+    }
+
+    /** The limit cancels a sell that would trade above its own price, in the log entry that has accepted its terms. */
+    private boolean mayExceedDailyLimit(OrderState order, Event cancel) {
+        Event event = new Event();
+        return order.side != Codes.BUY
+                && rules.controls().firms().stream()
+                        .anyMatch(firm -> firm.firm().equals(profile.firm()) && firm.maxExecutedNotional() != 0)
+                && IntStream.range(order.termsRequestIndex, history.getEventCount())
+                        .anyMatch(index -> history.getEvent(index, event).getType() == EventType.EXECUTION_REPORT
+                                && event.getLink() == order.termsRequestIndex
+                                && FirmChecker.isAcceptance(event)
+                                && event.getTransactEpochNs() == cancel.getTransactEpochNs());
     }
 
     private boolean hasMassCancelBetween(OrderState order, Event report) {

@@ -8,7 +8,6 @@ import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.protocol.TradingCalendar;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,7 +21,7 @@ final class CheckedSession {
     private final Findings findings;
     private final int[] messages;
     private final long epochOffsetNs;
-    private final BitSet selfTradeCancels = new BitSet();
+    private final MakerCancels makerCancels = new MakerCancels();
     private final List<OrderState> openOrders = new ArrayList<>();
 
     CheckedSession(SessionHistory history, Recording recording, CheckOptions options) {
@@ -35,9 +34,7 @@ final class CheckedSession {
         }
         TradingCalendar calendar = options.rules().controls().calendar();
         if (calendar != null) {
-            new TradingHoursChecker(
-                            this, calendar, options.rules(), options.events().mayHaveAuctions())
-                    .checkSession();
+            new TradingHoursChecker(this, calendar, options, epochOffsetNs).checkSession();
         }
         if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);
@@ -52,9 +49,8 @@ final class CheckedSession {
         return findings;
     }
 
-    /** Returns the event indexes of the cancels that only self-trade prevention can explain. */
-    BitSet getSelfTradeCancels() {
-        return selfTradeCancels;
+    MakerCancels getMakerCancels() {
+        return makerCancels;
     }
 
     /** Returns the orders of this run that are open at its end. */
@@ -106,7 +102,7 @@ final class CheckedSession {
                 options.events().hasQuarantinedCancel(history.getProfile()),
                 chains,
                 new PendingRequests(history, records, chains),
-                new CancelChecker(history, disconnects, records, options.events(), selfTradeCancels, findings),
+                new CancelChecker(history, disconnects, records, options, makerCancels, findings),
                 findings);
         TransactTimeChecker timeChecker =
                 new TransactTimeChecker(history, recording, records, chains, options, findings);

@@ -35,7 +35,9 @@ final class SelfTradeChecker {
     static Findings checkFirm(List<CheckedSession> sessions, long cutoffEpochNs) {
         SelfTradeChecker checker =
                 new SelfTradeChecker(sessions.getFirst().getProfile().firm(), cutoffEpochNs);
-        if (sessions.stream().allMatch(session -> session.getSelfTradeCancels().isEmpty())) {
+        if (sessions.stream()
+                .allMatch(
+                        session -> session.getMakerCancels().selfTradeIndexes().isEmpty())) {
             return checker.findings;
         }
         List<Report> reports = new ArrayList<>();
@@ -65,7 +67,7 @@ final class SelfTradeChecker {
                 }
             });
         }
-        if (session.getSelfTradeCancels().get(report.getIndex())
+        if (session.getMakerCancels().selfTradeIndexes().get(report.getIndex())
                 && !crossedOrders.contains(order)
                 && session.isOwnReportBefore(report, cutoffEpochNs)) {
             findings.addViolation(

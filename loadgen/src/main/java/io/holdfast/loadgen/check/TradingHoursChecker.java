@@ -1,5 +1,6 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
@@ -12,7 +13,10 @@ final class TradingHoursChecker {
     private final CheckedSession session;
     private final TradingCalendar calendar;
     private final VenueRules rules;
-    private final boolean mayHaveAuctions;
+    private final VenueEvents events;
+    private final long maxClockErrorNs;
+    private final long epochOffsetNs;
+    private final Event request = new Event();
 
     // The latest result of findPhase, which holds from phaseStartNs on.
     private TradingCalendar.Phase phase = new TradingCalendar.Phase(false, 0);
@@ -23,11 +27,13 @@ final class TradingHoursChecker {
     private long lastReportNs;
     private long announcedEndNs;
 
-    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, VenueRules rules, boolean mayHaveAuctions) {
-        this.mayHaveAuctions = mayHaveAuctions;
+    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, CheckOptions options, long epochOffsetNs) {
+        this.events = options.events();
+        this.maxClockErrorNs = options.maxClockError().toNanos();
+        this.epochOffsetNs = epochOffsetNs;
         this.session = session;
         this.calendar = calendar;
-        this.rules = rules;
+        this.rules = options.rules();
     }
 
     void checkSession() {
@@ -54,16 +60,24 @@ final class TradingHoursChecker {
         boolean isOpen = findPhase(timeNs).isOpen();
         boolean isWrong = switch (report.getExecType()) {
             case Codes.NEW -> !isOpen;
-            // An auction that has begun within the hours may end after them.
-            case Codes.TRADE -> (!isOpen || isCallPhase(timeNs)) && !(mayHaveAuctions && report.isAuctionFill());
+            case Codes.TRADE ->
+                (events.mayHaveAuctions() && report.isAuctionFill())
+                        ? (isOpen ? precedesEarliestEnd(timeNs) : !mayBeDueUncross(report.getSymbol(), timeNs))
+                        : !isOpen || isCallPhase(timeNs);
             case Codes.REPLACED -> !isOpen && report.getLeavesQuantity() > 0;
             case Codes.REJECTED ->
                 isOpen
                         && !mayHaveClosedEarly(timeNs)
                         && report.getCode() == Codes.EXCHANGE_CLOSED
-                        && !rules.instruments().get(report.getSymbol()).halted();
+                        && !rules.instruments().get(report.getSymbol()).halted()
+                        && !events.mayBeHalted(report.getSymbol(), getResponseInterval(report));
             default -> false;
         };
+        if (FirmChecker.isAcceptance(report)
+                && report.getLeavesQuantity() > 0
+                && events.isHalted(report.getSymbol(), getResponseInterval(report))) {
+            session.getFindings().addViolation(ViolationKind.TRADING_HOURS_IGNORED, report, "the instrument is halted");
+        }
         if (isWrong) {
             session.getFindings()
                     .addViolation(
@@ -87,6 +101,30 @@ final class TradingHoursChecker {
                             status,
                             isTrue ? "the session is not configured for it" : "the calendar has no such phase");
         }
+    }
+
+    private Interval getResponseInterval(Event response) {
+        return new Interval(session.getEvent(response.getLink(), request).getTimeNs(), response.getTimeNs());
+    }
+
+    private boolean precedesEarliestEnd(long epochNs) {
+        return findAuction(epochNs)
+                .filter(auction -> epochNs < auction.earliestEndNs())
+                .isPresent();
+    }
+
+    /** Outside the hours, only an auction uncrosses whose end was due when they ended. An outage may delay that. */
+    private boolean mayBeDueUncross(short symbol, long closedEpochNs) {
+        long closeNs = firstReportNs;
+        while (calendar.findPhase(closeNs).endNs() <= closedEpochNs) {
+            closeNs = calendar.findPhase(closeNs).endNs();
+        }
+        return findAuction(closeNs - 1).isPresent()
+                || rules.instruments().get(symbol).band().staticBasisPoints() != 0
+                || events.mayEndAuction(
+                        symbol,
+                        new Interval(
+                                closeNs - epochOffsetNs - maxClockErrorNs, closeNs - epochOffsetNs + maxClockErrorNs));
     }
 
     /** A closing auction's end closes the venue, so none of its time is continuous. */

@@ -5,10 +5,16 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.SessionsFile;
+import io.holdfast.control.operator.Requests;
+import io.holdfast.systemtests.fixture.FixClient;
+import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +50,7 @@ class MifidFieldsTest {
                 engines.forEach(engine -> engine.assertNoSessionMessage("3", "5"));
             }
 
+            assertResendsKeepTheirBody(cluster);
             assertThat(runCommand(cluster, "audit", buyerSession.senderCompId()).assertExitCode(0))
                     .contains("|1724=5|2593=1|2594=2|2595=Y|453=1|448=70001|447=P|452=122|2376=22|");
             assertThat(runCommand(cluster, "audit", sellerSession.senderCompId())
@@ -53,5 +60,34 @@ class MifidFieldsTest {
                             .assertExitCode(0))
                     .contains("1724=5|453=1|448=70001|447=P|452=122|2376=22|2593=1|2594=2|2595=Y");
         }
+    }
+
+    /** Sends an order under each of three settings, and asks for all reports again under each later one. */
+    private static void assertResendsKeepTheirBody(TestCluster cluster) {
+        TestSession session = cluster.addSession();
+        String symbol = cluster.allocateSymbol();
+        List<ReceivedMessage> reports = new ArrayList<>();
+        try (FixClient broker = new FixClient(session)) {
+            for (boolean hasFields : List.of(false, true, false)) {
+                SessionDefinition definition = SessionsFile.replaceColumn(
+                        cluster.findSession(session).definition(), "mifid_fields", Boolean.toString(hasFields));
+                cluster.commitCommand(Requests.encodeDefinition(definition::encodeCommand));
+                broker.logOn(cluster.getFixAddress(0));
+                broker.getSocket().disableStockDictionary();
+                for (ReceivedMessage report : reports) {
+                    assertThat(broker.expectResponse(
+                                            "35=2|7=" + report.getSeqNum() + "|16=" + report.getSeqNum(), "43=Y")
+                                    .getContent())
+                            .isEqualTo(report.getContent());
+                }
+                reports.add(
+                        broker.expectResponse(formatBuy("R" + reports.size(), symbol, 1, "1") + "|1724=5", "150=0"));
+                assertThat(reports.getLast().getContent().containsKey(1724)).isEqualTo(hasFields);
+                broker.logOut();
+                cluster.waitUntilLoggedOut(session);
+            }
+        }
+        assertThat(runCommand(cluster, "audit", session.senderCompId()).assertExitCode(0))
+                .containsOnlyOnce("|1724=5|");
     }
 }

@@ -18,6 +18,9 @@ public final class PriceBands {
     /** {@link #CARRIED_OVER} from a close, or {@link #CLOSING_PRICE} from a closing auction, until the next change of the reference price. */
     private static final int IS_CARRIED_OVER = 20;
 
+    /** The trade that the reference price results from, or 0. From cluster version 5. */
+    private static final int LAST_TRADE_ID = 24;
+
     private static final int CARRIED_OVER = 1;
     private static final int CLOSING_PRICE = 2;
 
@@ -56,8 +59,22 @@ public final class PriceBands {
     }
 
     public void setReferencePrice(int instrumentIndex, long price) {
-        records.putLong(instrumentIndex, REFERENCE_PRICE, price);
+        setLastTrade(instrumentIndex, 0, price);
+    }
+
+    public void setLastTrade(int instrumentIndex, long tradeId, long referencePrice) {
+        restoreLastTrade(instrumentIndex, tradeId, referencePrice);
         records.putInt(instrumentIndex, IS_CARRIED_OVER, 0);
+    }
+
+    /** Follows a trade cancel. A closing price stays one. */
+    public void restoreLastTrade(int instrumentIndex, long tradeId, long referencePrice) {
+        records.putLong(instrumentIndex, REFERENCE_PRICE, referencePrice);
+        records.putLong(instrumentIndex, LAST_TRADE_ID, tradeId);
+    }
+
+    public long getLastTradeId(int instrumentIndex) {
+        return records.getLong(instrumentIndex, LAST_TRADE_ID);
     }
 
     /** Returns 0 if there is none. */

@@ -81,6 +81,20 @@ public final class TradingHours {
         return region.getInt(IS_CLOSED) == 0 ? 0 : phaseEnd.getValue(0, 0);
     }
 
+    /** Returns the time nearest to {@code timeNs} that is within the present opening hours, or the next ones while the venue is closed. */
+    public long confineToHours(long timeNs) {
+        long openNs = getNextOpenNs();
+        if (calendar == null) {
+            return timeNs;
+        }
+        if (openNs == 0) {
+            return Math.min(timeNs, phaseEnd.getValue(0, 0));
+        }
+        return openNs == TradingCalendar.NEVER
+                ? openNs
+                : Math.clamp(timeNs, openNs, calendar.findPhase(openNs).endNs());
+    }
+
     /** Returns the trading date of the open day. */
     public int getTradeEpochDay() {
         return tradeEpochDay;

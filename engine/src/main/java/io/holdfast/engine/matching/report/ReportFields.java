@@ -28,6 +28,8 @@ final class ReportFields {
     private final byte[] bytes = new byte[MESSAGE_OFFSET + Messages.MAX_REQUEST_LENGTH];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes, MESSAGE_OFFSET, Messages.MAX_REQUEST_LENGTH);
     private int textsEnd;
+    private long previousTradeId;
+    private long previousPrice;
 
     ReportFields() {
         new ReportEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
@@ -104,16 +106,27 @@ final class ReportFields {
         textsEnd = account.encodeShortField(bytes, offset);
     }
 
+    void setPreviousTrade(long tradeId, long referencePrice) {
+        previousTradeId = tradeId;
+        previousPrice = referencePrice;
+    }
+
     /** Like {@link #publishReport}, with the {@link TradeFields}. */
     void publishTradeReport(
-            ReportSink sink, int sessionId, Attributes attributes, byte liquidity, int tradeEpochDay, long execRefId) {
+            ReportSink sink,
+            int sessionId,
+            Attributes attributes,
+            byte liquidity,
+            int tradeEpochDay,
+            long execRefId,
+            boolean isBuyFill) {
         ByteArrays.putByte(bytes, MESSAGE_OFFSET + MessageHeaderEncoder.versionEncodingOffset(), ClusterVersion.V5);
         int fieldOffset = attributes.encodeField(bytes, textsEnd) - MESSAGE_OFFSET;
-        sink.onReport(
-                sessionId,
-                buffer,
-                0,
-                TradeFields.encodeField(buffer, fieldOffset, liquidity, tradeEpochDay, execRefId));
+        int length = TradeFields.encodeField(buffer, fieldOffset, liquidity, tradeEpochDay, execRefId);
+        if (isBuyFill) {
+            length = TradeFields.appendPreviousTrade(buffer, fieldOffset, previousTradeId, previousPrice);
+        }
+        sink.onReport(sessionId, buffer, 0, length);
     }
 
     /** Completes the report and passes it to {@code sink}. A report of version 1 has no {@code attributes} field. */

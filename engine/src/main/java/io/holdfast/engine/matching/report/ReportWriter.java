@@ -163,6 +163,11 @@ public final class ReportWriter {
         publishMarketStatus(request, request.symbol);
     }
 
+    /** Must precede the fills of each trade. Its cancel restores these values. */
+    public void setPreviousTrade(long tradeId, long referencePrice) {
+        report.setPreviousTrade(tradeId, referencePrice);
+    }
+
     /** {@code liquidity} is one of the values of {@link TradeFields}. */
     public void reportFill(int order, long tradeId, int quantity, long price, byte liquidity) {
         report.setEvent(RequestType.NONE, 0, FixCodes.EXEC_TRADE, Reason.NONE);
@@ -269,7 +274,8 @@ public final class ReportWriter {
                 orderAttributes,
                 liquidity,
                 hours.getTradeEpochDay(),
-                execRefId);
+                execRefId,
+                execRefId == 0 && orders.isBuy(order));
     }
 
     private void publishUnsolicitedReport(int order) {

@@ -10,6 +10,7 @@ import io.holdfast.engine.matching.MatchingFixture;
 import io.holdfast.engine.matching.TestReport;
 import io.holdfast.engine.matching.WorkLimits;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,27 @@ class PriceBandTest {
                 "m F/1 1@110",
                 "b F/2 1@110",
                 "m 4/4 UNFILLED_IN_PRICE_BAND");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1 2 3, 100", "3 2 1, 100", "2 3, 110", "3 1, 120", "1 2, 130"})
+    void tradeCancelsRevertToTheLastRemainingTrade(String tradeIds, long expectedPrice) {
+        for (int price = 110; price <= 130; price += 10) {
+            fixture.submitRequests(createSell(1, "s" + price, 1, price), createBuy(0, "b" + price, 1, price));
+        }
+        for (String tradeId : tradeIds.split(" ", -1)) {
+            assertThat(fixture.cancelTrade(Long.parseLong(tradeId))).isEqualTo(CommandOutcome.OK);
+            fixture.restoreFromSnapshot();
+        }
+        assertThat(fixture.getInstrument(0).activeReferencePrice()).isEqualTo(expectedPrice);
+    }
+
+    @Test
+    void tradeCancelKeepsTheOperatorsLaterReferencePrice() {
+        fixture.submitRequests(createSell(1, "s", 1, 110), createBuy(0, "b", 1, 110));
+        defineBand(1000, 105);
+        assertThat(fixture.cancelTrade(1)).isEqualTo(CommandOutcome.OK);
+        assertThat(fixture.getInstrument(0).activeReferencePrice()).isEqualTo(105);
     }
 
     @Test
