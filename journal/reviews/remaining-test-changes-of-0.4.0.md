@@ -16,3 +16,5 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | `PlantedBugTest` mutates `findExceededLimit` | 1212dbd6 | As strict: it is the call that the validator makes, and the same violation must show. |
 | `CrashDetectionTest` runs on a learner | d4513026 | Allowed: matchers no longer have the child process that it tests. It still needs the node's answer after the holder's SIGTERM, since an unreachable node has no state. |
 | `BackupTest` and `ReleasedDataTest` wait for as many recovering matchers as are configured | c7dee483 | Stricter: `allMatch` also held for those that had answered so far. |
+| The checker times a response that arrived behind a gap, which a scheduled reset then discarded | "Time a response that arrived behind a gap…" | Allowed: the 2 s end at the broker's socket. Only the arrival counts, and the request's outcome is checked as before. |
+| The checker times a request that crossed a discarded ResendRequest from the repeat | "Time a request that crossed a discarded ResendRequest…" | Allowed: the venue may not process a request above a gap. It needs the connection's first ResendRequest, discarded by the broker, with a range that covers the request. It does not bound the time from the request to that ResendRequest. |
