@@ -1,11 +1,11 @@
 package io.holdfast.loadgen;
 
-import io.holdfast.config.HostShare;
 import io.holdfast.loadgen.broker.BrokerFleet;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.broker.Progress;
 import io.holdfast.loadgen.check.HistoryChecker;
 import io.holdfast.loadgen.feed.SubscriberFleet;
+import io.holdfast.loadgen.history.ChunkPool;
 import io.holdfast.loadgen.history.Fault;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.RecordingFile;
@@ -40,7 +40,6 @@ public final class LoadRun implements AutoCloseable {
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 6;
 
     private static final int CORES_PER_THREAD = 3;
-    private static final double MAX_RECORD_MEMORY_SHARE = 0.7;
     private static final String SUBSCRIBER_THREAD_PREFIX = "subscribers-";
     private static final Duration SUBSCRIBER_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -64,11 +63,11 @@ public final class LoadRun implements AutoCloseable {
                 : new SubscriberFleet(options.feeds(), options.venue(), options.tlsContext(), fleet::getPhase);
     }
 
-    /** Starts the brokers and returns at once. Throws IllegalArgumentException if the record would not fit in memory. */
+    /** Starts the brokers and returns at once. Throws IllegalArgumentException if the record fits neither in memory nor on disk. */
     public static LoadRun start(LoadOptions options) {
         int threadCount = getThreadCount(options);
         BrokerFleet fleet = new BrokerFleet(options, new SecureRandom().nextLong(), threadCount);
-        checkMemory(fleet.estimateRecordBytes());
+        Function<Arena, ChunkPool> pools = ChunkPool.selectStorage(fleet.estimateRecordBytes());
         LoadRun run = new LoadRun(options, fleet);
         boolean hasSpareCores = !EventLoop.Options.createDefault().equals(EventLoop.Options.BLOCKING);
         run.startSubscribers();
@@ -76,7 +75,7 @@ public final class LoadRun implements AutoCloseable {
                 .forEach(index -> run.startThread(
                         THREAD_NAME_PREFIX + index,
                         hasSpareCores ? PUNCTUAL : EventLoop.Options.BLOCKING,
-                        loop -> fleet.createOffHeapGroup(index, loop, run.arena)));
+                        loop -> fleet.createOffHeapGroup(index, loop, pools.apply(run.arena))));
         return run;
     }
 
@@ -187,15 +186,6 @@ public final class LoadRun implements AutoCloseable {
         return Math.min(
                 options.threadCount() > 0 ? options.threadCount() : automaticCount,
                 options.venue().brokers().size());
-    }
-
-    private static void checkMemory(long recordBytes) {
-        long totalBytes = HostShare.detectMemoryBytes();
-        if (recordBytes > totalBytes * MAX_RECORD_MEMORY_SHARE) {
-            throw new IllegalArgumentException(
-                    "the record needs %d MiB of this machine's %d MiB; lower the rate or the duration"
-                            .formatted(recordBytes >> 20, totalBytes >> 20));
-        }
     }
 
     private void startSubscribers() {

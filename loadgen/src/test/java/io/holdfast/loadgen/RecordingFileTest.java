@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.loadgen.check.CheckOptions;
 import io.holdfast.loadgen.history.ChunkPool;
+import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.RecordingFile;
+import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.report.LoadResult;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordingFileTest {
     private final Recording recording =
@@ -26,6 +31,31 @@ class RecordingFileTest {
     @Test
     void savedRecordingGivesSameResult() throws IOException {
         assertThat(analyzeShards(reloadRecording(recording))).isEqualTo(analyzeShards(recording));
+    }
+
+    @Test
+    void checksARecordAboveTheMemoryLimitInUnnamedFiles() throws IOException {
+        Path file = directory.resolve("recording");
+        RecordingFile.writeRecording(recording, file);
+        try (Arena arena = Arena.ofShared()) {
+            ChunkPool pool = ChunkPool.selectStorage(Files.size(file), /* maxMemoryBytes= */ 0, directory)
+                    .apply(arena);
+
+            assertThat(analyzeShards(RecordingFile.readRecording(file, pool))).isEqualTo(analyzeShards(recording));
+            assertThat(directory.toFile().list()).containsExactly("recording");
+        }
+        assertThatThrownBy(() -> ChunkPool.selectStorage(1L << 60, /* maxMemoryBytes= */ 0, directory))
+                .hasMessageContainingAll("the record needs", directory.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Event.NO_SYMBOL, 0, 32_768, Event.MAX_SYMBOL_COUNT - 1})
+    void recordsEachSymbolIndex(int symbol) {
+        Event event = new SessionHistory(recording.sessions().getFirst().getProfile(), ChunkPool.createOnHeap(), 1)
+                .getEvent(0, new Event());
+        event.setSymbol(symbol);
+
+        assertThat(event.getSymbol()).isEqualTo(symbol);
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.Map;
 record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<String, LeaseUsage> leasesBySession)
         implements VenueEvents {
     @Override
-    public boolean mayCancelOrders(String firm, short symbol, Interval interval) {
+    public boolean mayCancelOrders(String firm, int symbol, Interval interval) {
         Interval killSwitch = simulation.declaredFaults.killSwitchesByFirm.get(firm);
         return (killSwitch != null && killSwitch.overlaps(interval))
                 || getCommands().mayCancelOrders(firm, symbol, interval)
@@ -61,17 +61,17 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     }
 
     @Override
-    public boolean mayEndAuction(short symbol, Interval interval) {
+    public boolean mayEndAuction(int symbol, Interval interval) {
         return getCommands().mayBeInForce(symbol, Effect.SETS_AUCTION_END, Effect.CLEARS_AUCTION_END, interval);
     }
 
     @Override
-    public boolean mayBeHalted(short symbol, Interval interval) {
+    public boolean mayBeHalted(int symbol, Interval interval) {
         return getCommands().mayBeInForce(symbol, Effect.HALTS, Effect.LIFTS_HALT, interval);
     }
 
     @Override
-    public boolean isHalted(short symbol, Interval interval) {
+    public boolean isHalted(int symbol, Interval interval) {
         return getCommands().isInForce(symbol, Effect.HALTS, Effect.LIFTS_HALT, interval);
     }
 

@@ -10,7 +10,6 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
-import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -61,10 +60,9 @@ public final class BrokerFleet {
         return createGroup(groupIndex, environment, ChunkPool.createOnHeap(), false);
     }
 
-    /** Creates the agent of one group, and prefaults its record in {@code arena}. */
-    public Agent createOffHeapGroup(int groupIndex, Environment environment, Arena arena) {
+    /** Creates the agent of one group, and reserves its record in {@code pool}. */
+    public Agent createOffHeapGroup(int groupIndex, Environment environment, ChunkPool pool) {
         GroupPlan plan = plans.get(groupIndex);
-        ChunkPool pool = ChunkPool.createOffHeap(arena);
         pool.reserveEvents(plan.estimateEventCount(), plan.sessions().size());
         return createGroup(groupIndex, environment, pool, true);
     }

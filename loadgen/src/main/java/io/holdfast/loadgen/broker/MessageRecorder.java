@@ -141,7 +141,7 @@ final class MessageRecorder {
 
     private void recordExecutionFields(FixMessage message) {
         byte execType = (byte) message.getChar(Tags.EXEC_TYPE);
-        short symbol = (short) symbolsByHash.get(hashField(message, Tags.SYMBOL));
+        int symbol = (int) symbolsByHash.get(hashField(message, Tags.SYMBOL));
         long tickSize = symbol == Event.NO_SYMBOL ? 1 : tickSizes[symbol];
         event.setExecType(execType);
         event.setFieldSet(fieldSets.parseNumber(message));

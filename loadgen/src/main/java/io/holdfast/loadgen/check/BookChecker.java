@@ -2,15 +2,12 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,25 +41,27 @@ final class BookChecker {
 
     /** Every report before one that arrived before {@code cutoffEpochNs} is in the record. */
     static Findings checkBooks(List<CheckedSession> tradingSessions, long cutoffEpochNs) {
-        Map<Short, List<Report>> reportsBySymbol = new TreeMap<>();
-        Map<OrderKey, BookOrder> orders = new HashMap<>();
-        tradingSessions.forEach(session -> session.forEachExecutionReport(report -> {
-            if (VenueChecker.changesOrder(report) && report.getExecType() != Codes.TRADE_CANCEL) {
-                BookOrder order = orders.computeIfAbsent(
-                        new OrderKey(session, report.getOrderIdHash()),
-                        _ -> new BookOrder(report.getSide() == Codes.BUY));
-                reportsBySymbol
-                        .computeIfAbsent(report.getSymbol(), _ -> new ArrayList<>())
-                        .add(new Report(session, session.getEvent(report.getIndex(), new Event()), order));
-            }
-        }));
         Findings findings = new Findings("all sessions");
-        reportsBySymbol.values().forEach(reports -> new BookChecker(findings).checkReports(reports, cutoffEpochNs));
+        new ReportIndex(tradingSessions)
+                .forEachSymbol(
+                        (_, report) -> VenueChecker.changesOrder(report) && report.getExecType() != Codes.TRADE_CANCEL,
+                        (_, reports) -> new BookChecker(findings).checkReports(assignOrders(reports), cutoffEpochNs));
         return findings;
     }
 
+    private static List<Report> assignOrders(List<ReportIndex.Report> reports) {
+        Map<OrderKey, BookOrder> orders = new HashMap<>();
+        return reports.stream()
+                .map(report -> new Report(
+                        report.session(),
+                        report.event(),
+                        orders.computeIfAbsent(
+                                new OrderKey(report.session(), report.event().getOrderIdHash()),
+                                _ -> new BookOrder(report.event().getSide() == Codes.BUY))))
+                .toList();
+    }
+
     private void checkReports(List<Report> reports, long cutoffEpochNs) {
-        reports.sort(Comparator.comparingLong(report -> report.event.getExecId()));
         Set<BookOrder> cancelledOrders = new HashSet<>();
         int checkedCount = 0;
         for (int index = 0; index < reports.size(); index++) {

@@ -18,7 +18,7 @@ import org.agrona.collections.Int2IntHashMap;
 
 /** Checks that a resting order is cancelled without a request of its own exactly when a rule of the venue says so. */
 final class CancelChecker {
-    private record OvertakenMassCancel(short symbol, int requestIndex, int reportIndex) {}
+    private record OvertakenMassCancel(int symbol, int requestIndex, int reportIndex) {}
 
     private final SessionHistory history;
     private final SessionProfile profile;
@@ -30,7 +30,7 @@ final class CancelChecker {
     private final Disconnects disconnects;
 
     /** The event indexes of the mass cancels, by symbol. */
-    private final Map<Short, NavigableSet<Integer>> sentMassCancels = new HashMap<>();
+    private final Map<Integer, NavigableSet<Integer>> sentMassCancels = new HashMap<>();
 
     /** The event index of the last accepted mass cancel that was not overtaken, by symbol. */
     private final Int2IntHashMap acceptedMassCancels = new Int2IntHashMap(0);

@@ -3,6 +3,7 @@ package io.holdfast.loadgen.check;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
+import io.holdfast.loadgen.history.LongList;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
 import io.holdfast.loadgen.history.SessionProfile;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One session after the checks that need no other session, with its distinct reports for those that do. */
 final class CheckedSession {
@@ -19,7 +21,7 @@ final class CheckedSession {
 
     private final SessionHistory history;
     private final Findings findings;
-    private final int[] messages;
+    private final LongList messages;
     private final long epochOffsetNs;
     private final MakerCancels makerCancels = new MakerCancels();
     private final List<OrderState> openOrders = new ArrayList<>();
@@ -28,7 +30,9 @@ final class CheckedSession {
         this.history = history;
         this.findings = new Findings(history.getProfile().name());
         this.epochOffsetNs = recording.times().epochOffsetNs();
-        this.messages = new SequenceChecker(history, epochOffsetNs, options, findings).checkSequence();
+        this.messages = history.createList();
+        IntStream.of(new SequenceChecker(history, epochOffsetNs, options, findings).checkSequence())
+                .forEach(messages::addValue);
         if (!history.getProfile().dropCopy()) {
             checkOrders(recording, options);
         }
@@ -39,6 +43,10 @@ final class CheckedSession {
         if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);
         }
+    }
+
+    SessionHistory getHistory() {
+        return history;
     }
 
     SessionProfile getProfile() {
@@ -84,8 +92,8 @@ final class CheckedSession {
 
     void forEachMessage(EventType type, Consumer<Event> consumer) {
         Event report = new Event();
-        for (int index : messages) {
-            if (history.getEvent(index, report).getType() == type) {
+        for (int position = 0; position < messages.getSize(); position++) {
+            if (history.getEvent((int) messages.getValue(position), report).getType() == type) {
                 consumer.accept(report);
             }
         }
@@ -107,8 +115,8 @@ final class CheckedSession {
         TransactTimeChecker timeChecker =
                 new TransactTimeChecker(history, recording, records, chains, options, findings);
         Event report = new Event();
-        for (int index : messages) {
-            history.getEvent(index, report);
+        for (int position = 0; position < messages.getSize(); position++) {
+            history.getEvent((int) messages.getValue(position), report);
             findings.incrementCounter(Counter.REPORTS);
             if (report.getLink() != 0) {
                 requestChecker.checkResponse(report);

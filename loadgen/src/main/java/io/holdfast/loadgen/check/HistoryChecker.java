@@ -10,16 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the recordings of one run against the venue's promises. The result does not depend on thread scheduling. */
 public final class HistoryChecker {
     /** Below this many events one thread is faster, and a simulation stays on its own thread. */
     private static final long MIN_PARALLEL_EVENT_COUNT = 200_000;
-
-    private static final int PARALLEL_PARTITION_COUNT = 64;
 
     /** The bound on the clock difference between the machines of two shards. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(1);
@@ -73,14 +71,8 @@ public final class HistoryChecker {
         List<CheckedSession> trading = sessions.stream()
                 .filter(session -> !session.getProfile().dropCopy())
                 .toList();
-        int partitionCount = isParallel ? PARALLEL_PARTITION_COUNT : 1;
-        VenueChecker venueChecker = new VenueChecker(trading, partitionCount, allSessionsRecorded, getCutoffEpochNs());
-        List<VenueChecker.Partition[]> partitioned = mapAll(trading, venueChecker::partitionSession);
-        mapAll(
-                        IntStream.range(0, partitionCount).boxed().toList(),
-                        index -> venueChecker.checkPartition(
-                                partitioned.stream().map(parts -> parts[index]).toList()))
-                .forEach(findings::addAll);
+        VenueChecker venueChecker = new VenueChecker(trading, allSessionsRecorded, getCutoffEpochNs());
+        mapAll(venueChecker.listPartitionChecks(), Supplier::get).forEach(findings::addAll);
         findings.addAll(TradeCancelChecker.checkCancels(trading, getCutoffEpochNs()));
         mapAll(dropCopies, venueChecker::checkDropCopy).forEach(findings::addAll);
         checkControls(trading, allSessionsRecorded, findings);

@@ -12,7 +12,7 @@ final class OrderState {
     final int requestIndex;
     final int acknowledgementIndex;
     final int orderIdHash;
-    final short symbol;
+    final int symbol;
     final byte side;
     final byte timeInForce;
     final boolean isMarket;

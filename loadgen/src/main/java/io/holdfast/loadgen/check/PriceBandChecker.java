@@ -6,13 +6,11 @@ import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /** Checks that each order trades within the band around the last trade before its arrival, and that the band cancels only orders
  * beyond it. It needs all sessions, and must precede the {@link SelfTradeChecker}. */
@@ -41,21 +39,15 @@ final class PriceBandChecker {
         if (instruments.stream().allMatch(instrument -> instrument.band().equals(PriceBand.NONE))) {
             return findings;
         }
-        Map<Short, List<BandReport>> reportsBySymbol = new TreeMap<>();
-        for (CheckedSession session : tradingSessions) {
-            session.forEachExecutionReport(report -> {
-                if (Codes.describesTrade(report.getExecType())
-                        || session.getMakerCancels().bandedPriceTicksByIndex().containsKey(report.getIndex())) {
-                    reportsBySymbol
-                            .computeIfAbsent(report.getSymbol(), _ -> new ArrayList<>())
-                            .add(new BandReport(
-                                    session,
-                                    session.getEvent(report.getIndex(), new Event()),
-                                    events.mayHaveAuctions() && report.isAuctionFill()));
-                }
-            });
-        }
-        reportsBySymbol.forEach((symbol, fills) -> {
+        BiPredicate<CheckedSession, Event> filter = (session, report) -> Codes.describesTrade(report.getExecType())
+                || session.getMakerCancels().bandedPriceTicksByIndex().containsKey(report.getIndex());
+        new ReportIndex(tradingSessions).forEachSymbol(filter, (symbol, reports) -> {
+            List<BandReport> fills = reports.stream()
+                    .map(fill -> new BandReport(
+                            fill.session(),
+                            fill.event(),
+                            events.mayHaveAuctions() && fill.event().isAuctionFill()))
+                    .toList();
             int basisPoints = symbol == Event.NO_SYMBOL
                     ? 0
                     : instruments.get(symbol).band().basisPoints();
@@ -75,7 +67,6 @@ final class PriceBandChecker {
 
     private static void checkStaticBand(
             List<BandReport> fills, InstrumentDefinition instrument, long cutoffEpochNs, Findings findings) {
-        fills.sort(Comparator.comparingLong(fill -> fill.report.getExecId()));
         long referenceTicks = instrument.band().referencePrice() / instrument.tickSize();
         for (BandReport fill : fills) {
             if (fill.isInAuction) {
@@ -97,7 +88,6 @@ final class PriceBandChecker {
     /** Of the two fills of a trade, the incoming order's has the lower ExecID. */
     private static void checkSymbol(
             List<BandReport> fills, InstrumentDefinition instrument, long cutoffEpochNs, Findings findings) {
-        fills.sort(Comparator.comparingLong(fill -> fill.report.getExecId()));
         int basisPoints = instrument.band().basisPoints();
         // The first fill of each trade that has not been cancelled.
         SequencedMap<Long, BandReport> trades = new LinkedHashMap<>();

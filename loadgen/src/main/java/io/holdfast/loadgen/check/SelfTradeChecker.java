@@ -16,7 +16,7 @@ final class SelfTradeChecker {
 
     private record OrderKey(CheckedSession session, int orderIdHash) {}
 
-    private record BookSide(short symbol, boolean isBuy) {}
+    private record BookSide(int symbol, boolean isBuy) {}
 
     /** The limits of the open orders. Those of sells are negated, so two orders cross if their sum is not negative. */
     private final Map<BookSide, Map<OrderKey, Long>> signedLimits = new HashMap<>();
@@ -81,7 +81,7 @@ final class SelfTradeChecker {
         }
     }
 
-    private Map<OrderKey, Long> getLimits(short symbol, boolean isBuy) {
+    private Map<OrderKey, Long> getLimits(int symbol, boolean isBuy) {
         return signedLimits.computeIfAbsent(new BookSide(symbol, isBuy), _ -> new HashMap<>());
     }
 }

@@ -114,7 +114,7 @@ final class TradingHoursChecker {
     }
 
     /** Outside the hours, only an auction uncrosses whose end was due when they ended. An outage may delay that. */
-    private boolean mayBeDueUncross(short symbol, long closedEpochNs) {
+    private boolean mayBeDueUncross(int symbol, long closedEpochNs) {
         long closeNs = firstReportNs;
         while (calendar.findPhase(closeNs).endNs() <= closedEpochNs) {
             closeNs = calendar.findPhase(closeNs).endNs();

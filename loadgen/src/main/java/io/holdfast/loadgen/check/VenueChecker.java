@@ -2,13 +2,14 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
+import io.holdfast.loadgen.history.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import org.agrona.collections.Hashing;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
 
 /** The checks across sessions: ExecID uniqueness, both sides of each trade, and drop copies. */
 final class VenueChecker {
@@ -16,42 +17,34 @@ final class VenueChecker {
     private static final long BOTH_SIDES_SEEN = -2;
     private static final long NOT_COPIED = Long.MIN_VALUE;
 
-    /** The ExecIDs and fills of one session that fall into one partition. A fill is its event index. */
-    record Partition(LongArrayList execIds, LongArrayList fills) {}
-
     private final List<CheckedSession> tradingSessions;
-    private final int partitionCount;
+    private final ReportIndex reports;
     private final boolean allSessionsRecorded;
     private final long cutoffEpochNs;
 
     /** The counterpart or the copy of a report that arrived before {@code cutoffEpochNs} must be in the record. */
-    VenueChecker(
-            List<CheckedSession> tradingSessions, int partitionCount, boolean allSessionsRecorded, long cutoffEpochNs) {
+    VenueChecker(List<CheckedSession> tradingSessions, boolean allSessionsRecorded, long cutoffEpochNs) {
         this.tradingSessions = tradingSessions;
-        this.partitionCount = partitionCount;
+        this.reports = new ReportIndex(tradingSessions);
         this.allSessionsRecorded = allSessionsRecorded;
         this.cutoffEpochNs = cutoffEpochNs;
     }
 
-    /** Splits the identifiers of {@code session} by hash, so that partitions can be checked in parallel. */
-    Partition[] partitionSession(CheckedSession session) {
-        Partition[] partitions = new Partition[partitionCount];
-        Arrays.setAll(partitions, index -> new Partition(new LongArrayList(), new LongArrayList()));
-        session.forEachExecutionReport(report -> {
-            partitions[getPartitionIndex(report.getExecId())].execIds().addLong(report.getExecId());
-            if (report.getExecType() == Codes.TRADE) {
-                partitions[getPartitionIndex(report.getTradeId())].fills().addLong(report.getIndex());
-            }
-        });
-        return partitions;
+    /** Returns a check for each partition of the ExecIDs and of the trades. They may run in parallel. */
+    List<Supplier<Findings>> listPartitionChecks() {
+        List<Supplier<Findings>> checks = new ArrayList<>();
+        reports.partitionExecIds().forEach(execIds -> checks.add(() -> checkExecIds(execIds)));
+        reports.partitionLocations(
+                        reports.countPartitions(),
+                        (_, report) -> report.getExecType() == Codes.TRADE,
+                        Event::getTradeId)
+                .forEach(fills -> checks.add(() -> checkTrades(fills)));
+        return checks;
     }
 
-    /** Checks one partition, given its part of each trading session. */
-    Findings checkPartition(List<Partition> parts) {
+    private static Findings checkExecIds(LongList partition) {
         Findings findings = new Findings("all sessions");
-        long[] execIds = parts.stream()
-                .flatMapToLong(part -> LongStream.of(part.execIds().toLongArray()))
-                .toArray();
+        long[] execIds = partition.streamValues().toArray();
         Arrays.sort(execIds);
         for (int index = 1; index < execIds.length; index++) {
             long execId = execIds[index];
@@ -59,40 +52,65 @@ final class VenueChecker {
                 findings.addViolation(ViolationKind.DUPLICATE_EXEC_ID, () -> "17=" + execId + " is used twice");
             }
         }
-        checkTrades(parts, findings);
         return findings;
     }
 
     /** Checks that {@code dropCopy} received each report that changed an order of its firm or the venue, in match order. */
     Findings checkDropCopy(CheckedSession dropCopy) {
         Findings findings = new Findings(dropCopy.getProfile().name());
-        Long2LongHashMap fieldSetsByExecId = new Long2LongHashMap(NOT_COPIED);
+        ReportIndex copies = new ReportIndex(List.of(dropCopy));
+        ReportIndex originals = new ReportIndex(tradingSessions.stream()
+                .filter(session -> dropCopy.getProfile().venueWide()
+                        || session.getProfile()
+                                .firm()
+                                .equals(dropCopy.getProfile().firm()))
+                .toList());
+        int partitionCount = copies.countPartitions();
+        List<LongList> copyPartitions = copies.partitionLocations(partitionCount, (_, _) -> true, Event::getExecId);
+        List<LongList> originalPartitions = originals.partitionLocations(
+                partitionCount,
+                (session, report) -> changesOrder(report) && session.isOwnReportBefore(report, cutoffEpochNs),
+                Event::getExecId);
+        BitSet repeatedIndexes = new BitSet();
+        Event event = new Event();
+        for (int index = 0; index < partitionCount; index++) {
+            Long2LongHashMap fieldSetsByExecId = new Long2LongHashMap(NOT_COPIED);
+            copyPartitions.get(index).streamValues().forEach(location -> {
+                copies.getEvent(location, event);
+                if (fieldSetsByExecId.put(event.getExecId(), event.getFieldSet()) != NOT_COPIED) {
+                    repeatedIndexes.set(event.getIndex());
+                }
+            });
+            if (!originalPartitions.isEmpty()) {
+                checkOriginals(originals, originalPartitions.get(index), fieldSetsByExecId, findings);
+            }
+        }
         AtomicLong lastExecId = new AtomicLong();
         dropCopy.forEachExecutionReport(copy -> {
-            if (fieldSetsByExecId.put(copy.getExecId(), copy.getFieldSet()) != NOT_COPIED) {
+            if (repeatedIndexes.get(copy.getIndex())) {
                 findings.addViolation(ViolationKind.DUPLICATE_EXEC_ID, copy, "copied twice");
             } else if (copy.getExecId() > 0 && lastExecId.getAndSet(copy.getExecId()) > copy.getExecId()) {
                 findings.addViolation(ViolationKind.DROP_COPY_OUT_OF_ORDER, copy, "follows a higher ExecID");
             }
         });
-        for (CheckedSession session : tradingSessions) {
-            if (dropCopy.getProfile().venueWide()
-                    || session.getProfile().firm().equals(dropCopy.getProfile().firm())) {
-                session.forEachExecutionReport(report -> {
-                    if (changesOrder(report)
-                            && session.isOwnReportBefore(report, cutoffEpochNs)
-                            && fieldSetsByExecId.get(report.getExecId()) != report.getFieldSet()) {
-                        findings.addViolation(
-                                fieldSetsByExecId.containsKey(report.getExecId())
-                                        ? ViolationKind.WRONG_REGULATORY_FIELDS
-                                        : ViolationKind.DROP_COPY_INCOMPLETE,
-                                report,
-                                "of " + session.getProfile().name());
-                    }
-                });
-            }
-        }
         return findings;
+    }
+
+    private static void checkOriginals(
+            ReportIndex originals, LongList locations, Long2LongHashMap fieldSetsByExecId, Findings findings) {
+        Event report = new Event();
+        locations.streamValues().forEach(location -> {
+            long fieldSet =
+                    fieldSetsByExecId.get(originals.getEvent(location, report).getExecId());
+            if (fieldSet != report.getFieldSet()) {
+                findings.addViolation(
+                        fieldSet == NOT_COPIED
+                                ? ViolationKind.DROP_COPY_INCOMPLETE
+                                : ViolationKind.WRONG_REGULATORY_FIELDS,
+                        report,
+                        "of " + originals.getSession(location).getProfile().name());
+            }
+        });
     }
 
     static boolean changesOrder(Event report) {
@@ -100,52 +118,37 @@ final class VenueChecker {
         return execType != Codes.ORDER_STATUS && execType != Codes.REJECTED && !Codes.isPending(execType);
     }
 
-    private int getPartitionIndex(long identifier) {
-        // The high bits, because the hash maps within a partition use the low ones.
-        return (Hashing.hash(identifier) >>> 16) % partitionCount;
-    }
-
-    private void checkTrades(List<Partition> parts, Findings findings) {
-        // By trade ID: the session index and event index of the first side.
+    private Findings checkTrades(LongList fills) {
+        Findings findings = new Findings("all sessions");
+        // By trade ID: the location of the first side.
         Long2LongHashMap firstSides = new Long2LongHashMap(NO_FILL);
         Event fill = new Event();
         Event other = new Event();
-        for (int sessionIndex = 0; sessionIndex < parts.size(); sessionIndex++) {
-            LongArrayList fills = parts.get(sessionIndex).fills();
-            for (int position = 0; position < fills.size(); position++) {
-                long location = (long) sessionIndex << Integer.SIZE | fills.getLong(position);
-                long first = firstSides.put(getFill(location, fill).getTradeId(), location);
-                if (first == NO_FILL) {
-                    continue;
-                }
+        fills.streamValues().forEach(location -> {
+            long first = firstSides.put(reports.getEvent(location, fill).getTradeId(), location);
+            if (first != NO_FILL) {
                 firstSides.put(fill.getTradeId(), BOTH_SIDES_SEEN);
-                if (first == BOTH_SIDES_SEEN || !isCounterpart(fill, getFill(first, other))) {
+                if (first == BOTH_SIDES_SEEN || !isCounterpart(fill, reports.getEvent(first, other))) {
                     addTradeMismatch(location, fill, "disagrees with another fill of", findings);
                 }
             }
-        }
+        });
         if (allSessionsRecorded) {
             firstSides.forEachLong((tradeId, location) -> {
                 if (location != BOTH_SIDES_SEEN
-                        && getSession(location).isOwnReportBefore(getFill(location, fill), cutoffEpochNs)) {
+                        && reports.getSession(location)
+                                .isOwnReportBefore(reports.getEvent(location, fill), cutoffEpochNs)) {
                     addTradeMismatch(location, fill, "is the only side of", findings);
                 }
             });
         }
+        return findings;
     }
 
     private void addTradeMismatch(long location, Event fill, String relation, Findings findings) {
-        String session = getSession(location).getProfile().name();
+        String session = reports.getSession(location).getProfile().name();
         findings.addViolation(
                 ViolationKind.TRADE_MISMATCH, fill, "of " + session + " " + relation + " trade " + fill.getTradeId());
-    }
-
-    private CheckedSession getSession(long location) {
-        return tradingSessions.get((int) (location >> Integer.SIZE));
-    }
-
-    private Event getFill(long location, Event flyweight) {
-        return getSession(location).getEvent((int) location, flyweight);
     }
 
     private static boolean isCounterpart(Event fill, Event other) {

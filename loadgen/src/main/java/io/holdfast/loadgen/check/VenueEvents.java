@@ -8,7 +8,7 @@ public interface VenueEvents {
     /** Each allowed event may have occurred at any time, and for any firm. */
     record Unknown(boolean allowOperatorCancels, boolean allowDayClose) implements VenueEvents {
         @Override
-        public boolean mayCancelOrders(String firm, short symbol, Interval interval) {
+        public boolean mayCancelOrders(String firm, int symbol, Interval interval) {
             return allowOperatorCancels;
         }
 
@@ -34,7 +34,7 @@ public interface VenueEvents {
     }
 
     /** Returns whether an operator's command may have cancelled an order of {@code firm} in {@code symbol} with the lifetime {@code interval}. */
-    boolean mayCancelOrders(String firm, short symbol, Interval interval);
+    boolean mayCancelOrders(String firm, int symbol, Interval interval);
 
     /** A close expires day orders and frees the ClOrdIDs of finished orders. */
     boolean mayCloseDay(Interval interval);
@@ -53,17 +53,17 @@ public interface VenueEvents {
     }
 
     /** Returns whether an auction of {@code symbol} may have had an end that was due by a time in {@code interval}, other than the calendar's. */
-    default boolean mayEndAuction(short symbol, Interval interval) {
+    default boolean mayEndAuction(int symbol, Interval interval) {
         return false;
     }
 
     /** Returns whether an operator may have had {@code symbol} halted at some time in {@code interval}. */
-    default boolean mayBeHalted(short symbol, Interval interval) {
+    default boolean mayBeHalted(int symbol, Interval interval) {
         return false;
     }
 
     /** Returns whether an operator surely had {@code symbol} halted throughout {@code interval}. */
-    default boolean isHalted(short symbol, Interval interval) {
+    default boolean isHalted(int symbol, Interval interval) {
         return false;
     }
 

@@ -29,6 +29,8 @@ public enum Flood {
     HALTED_ORDERS,
     RESENT_ORDERS,
     RESEND_REQUESTS,
+    /** Duplicates of finished orders, nearly each of which costs a read of the order history. */
+    OLD_CL_ORD_IDS,
     RANDOM_REQUESTS;
 
     /** The deepest book that one buy order exceeds. */
@@ -80,8 +82,19 @@ public enum Flood {
         return this == SWEEP || this == SELF_TRADE_SWEEP;
     }
 
+    Step createPreparationStep(int bookDepth, int sessionCount) {
+        int finishedCount = countFinishedOrders(bookDepth, sessionCount);
+        return this == OLD_CL_ORD_IDS
+                ? new Step(Request.IOC_BUY, finishedCount, Answer.CANCELED, finishedCount)
+                : Step.placeOrders(getRestingOrderCount(bookDepth, sessionCount));
+    }
+
+    private static int countFinishedOrders(int bookDepth, int sessionCount) {
+        return Math.ceilDiv(bookDepth * 2, sessionCount);
+    }
+
     /** Returns how many orders of each session rest before the flood, where a deep book has {@code bookDepth}. */
-    int getRestingOrderCount(int bookDepth, int sessionCount) {
+    private int getRestingOrderCount(int bookDepth, int sessionCount) {
         return switch (this) {
             case FOK_ORDERS, SWEEP, SELF_TRADE_SWEEP, MASS_CANCELS -> bookDepth / sessionCount;
             case MASS_STATUS -> bookDepth * 2 / 5 / sessionCount;
@@ -125,6 +138,8 @@ public enum Flood {
                         Step.sendRequests(Request.RESENT_SELL, bookDepth * 3L / 5),
                         Step.sendRequests(Request.MASS_CANCEL, 1));
             case RESEND_REQUESTS -> List.of(Step.sendForEver(Request.RESEND_REQUEST));
+            case OLD_CL_ORD_IDS ->
+                List.of(Step.sendRequests(Request.DUPLICATE_BUY, countFinishedOrders(bookDepth, sessionCount)));
             case RANDOM_REQUESTS -> drawSteps(new SplittableRandom(seed), bookDepth / sessionCount);
         };
     }
@@ -132,7 +147,7 @@ public enum Flood {
     /** The request counts are log-uniform, so that a loop often has one costly request among many that prepare it. */
     private static List<Step> drawSteps(SplittableRandom random, int maxRequestCount) {
         List<Request> requests = Stream.of(Request.values())
-                .filter(request -> request != Request.RESENT_SELL)
+                .filter(request -> request != Request.RESENT_SELL && request != Request.DUPLICATE_BUY)
                 .toList();
         return Stream.concat(
                         Stream.of(Request.RESTING_SELL),

@@ -71,8 +71,10 @@ public final class FloodBroker implements Agent {
         this.plan = plan;
         this.network = network;
         this.clock = clock;
-        steps = List.of(Step.placeOrders(
-                plan.isDropCopy() ? 0 : plan.flood().getRestingOrderCount(plan.bookDepth(), plan.sessionCount())));
+        steps = List.of(
+                plan.isDropCopy()
+                        ? Step.placeOrders(0)
+                        : plan.flood().createPreparationStep(plan.bookDepth(), plan.sessionCount()));
         nextConnectNs = clock.getNanoTime();
         nextHeartbeatNs = nextConnectNs + HEARTBEAT_INTERVAL_NS;
     }

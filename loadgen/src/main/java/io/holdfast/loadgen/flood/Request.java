@@ -10,6 +10,8 @@ enum Request {
     RESTING_SELL(MsgTypes.NEW_ORDER_SINGLE),
     /** Fills the gap that the Logon before it has left. */
     RESENT_SELL(MsgTypes.NEW_ORDER_SINGLE),
+    /** Has the ClOrdID of one of the session's first orders, as many as its step has requests, in a scattered order. */
+    DUPLICATE_BUY(MsgTypes.NEW_ORDER_SINGLE),
     FOK_BUY(MsgTypes.NEW_ORDER_SINGLE),
     IOC_BUY(MsgTypes.NEW_ORDER_SINGLE),
     /** Names the request that precedes it by the length of its step. */
@@ -29,6 +31,7 @@ enum Request {
     private static final String LONG_SUB_ID = "S".repeat(200);
     private static final int LEVEL_COUNT = 100_000;
     private static final int ORDERS_PER_LEVEL = 5;
+    private static final long SCATTER_PRIME = 2_654_435_761L;
     private static final char BUY = '1';
     private static final char SELL = '2';
     private static final char LIMIT = '2';
@@ -59,6 +62,8 @@ enum Request {
                 writeOrderTerms(
                         writer, BUY_QUANTITY, LEVEL_COUNT, this == FOK_BUY ? FILL_OR_KILL : IMMEDIATE_OR_CANCEL);
             }
+            case DUPLICATE_BUY ->
+                IOC_BUY.writeBody(writer, 1 + requestId * SCATTER_PRIME % stepLength, stepLength, symbol, epochNs);
             case CANCEL -> {
                 writeOrderIdentity(writer, requestId, symbol, SELL, epochNs);
                 writer.putLong(Tags.ORIG_CL_ORD_ID, Math.max(0, requestId - stepLength));

@@ -13,7 +13,10 @@ public final class Event {
     /** A ClOrdID that this run did not issue. */
     public static final int FOREIGN_ID = -1;
 
-    public static final short NO_SYMBOL = -1;
+    public static final int NO_SYMBOL = -1;
+
+    /** An instrument's index has 16 bits, whose highest value is {@link #NO_SYMBOL}. */
+    public static final int MAX_SYMBOL_COUNT = Character.MAX_VALUE;
 
     /** PossDupFlag(43) on a received message. On a request: it was resent with that flag. */
     public static final int POSS_DUP = 1;
@@ -218,12 +221,13 @@ public final class Event {
     }
 
     /** Returns the index of the instrument, or {@link #NO_SYMBOL}. */
-    public short getSymbol() {
-        return buffer.getShort(offset + SYMBOL);
+    public int getSymbol() {
+        int symbol = buffer.getChar(offset + SYMBOL);
+        return symbol == MAX_SYMBOL_COUNT ? NO_SYMBOL : symbol;
     }
 
-    public void setSymbol(short value) {
-        buffer.putShort(offset + SYMBOL, value);
+    public void setSymbol(int value) {
+        buffer.putChar(offset + SYMBOL, (char) value);
     }
 
     public byte getSide() {

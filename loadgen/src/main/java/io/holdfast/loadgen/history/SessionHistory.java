@@ -45,6 +45,11 @@ public final class SessionHistory {
         return flyweight.wrap(pool.getSlab(chunk), offset, index);
     }
 
+    /** Returns an empty list that is valid for as long as this history. Any thread may call it after the last event. */
+    public LongList createList() {
+        return new LongList(pool);
+    }
+
     void writeEvents(DataOutput output) throws IOException {
         output.writeInt(eventCount);
         byte[] bytes = new byte[ChunkPool.CHUNK_LENGTH];

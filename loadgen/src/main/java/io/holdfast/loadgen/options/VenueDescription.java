@@ -6,6 +6,7 @@ import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.InstrumentsFile;
 import io.holdfast.config.file.SessionsFile;
+import io.holdfast.loadgen.history.Event;
 import io.holdfast.protocol.sbe.FixVersion;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +28,7 @@ public record VenueDescription(
         int sessionCount) {
     public VenueDescription {
         Ranges.checkRange("the number of selected sessions", brokers.size(), 1, sessionCount);
-        Ranges.checkRange("the number of instruments", instruments.size(), 1, Short.MAX_VALUE);
+        Ranges.checkRange("the number of instruments", instruments.size(), 1, Event.MAX_SYMBOL_COUNT);
     }
 
     /** Selects every enabled session but those of FIX 4.2, whose status answers name no request. */

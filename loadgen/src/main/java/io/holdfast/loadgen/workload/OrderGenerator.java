@@ -240,7 +240,7 @@ public final class OrderGenerator {
         }
         if (random.nextDouble() < misbehavior.massRequestRatio()) {
             EventType type = random.nextBoolean() ? EventType.MASS_CANCEL : EventType.MASS_STATUS;
-            trader.queue().appendRequest(type, intendedNs).setSymbol((short) symbolSampler.drawIndex(random));
+            trader.queue().appendRequest(type, intendedNs).setSymbol(symbolSampler.drawIndex(random));
         }
     }
 
@@ -277,7 +277,7 @@ public final class OrderGenerator {
 
     private Event appendNewOrder(Trader trader, long intendedNs) {
         Event request = trader.queue().appendRequest(EventType.NEW_ORDER, intendedNs);
-        request.setSymbol((short) symbolSampler.drawIndex(random));
+        request.setSymbol(symbolSampler.drawIndex(random));
         request.setSide(random.nextBoolean() ? Codes.BUY : Codes.SELL);
         if (usesRegulatoryFields) {
             request.setSide(request.getSide() == Codes.BUY ? Codes.BUY : SELL_SIDES[random.nextInt(SELL_SIDES.length)]);

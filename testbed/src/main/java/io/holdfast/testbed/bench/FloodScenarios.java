@@ -141,6 +141,10 @@ final class FloodScenarios {
     private static void addClusterFigures(Bench bench, Measurement measurement, Figures figures) {
         figures.addFalseElections(measurement, bench.options.killsLeader ? 1 : 0);
         ResourceUsage usage = new ResourceUsage(bench.getCluster());
+        figures.addDiagnostic(
+                "history_reads",
+                usage.readMetric(
+                        bench.getCluster().getNodes().getClient().findLeader(), "holdfast_history_reads_total"));
         usage.addStateFigures(figures);
         usage.addMemoryFigures(figures, null, null);
     }

@@ -139,6 +139,8 @@ final class MatcherDayScenario {
                     "the closed day has not been archived after " + ARCHIVE_TIMEOUT.toMinutes() + " minutes");
         }
         figures.addFigure("archive_s", (System.nanoTime() - startNs) / 1e9);
+        figures.addDiagnostic(
+                "archive_mb", Math.rint(archive.listDays().getLast().file().size() / 1e6));
         figures.addDiagnostic("archived_disk_mb", usage.measureDataMb(matcher));
         MatcherRateScenario.checkFinalState(cluster, load);
     }

@@ -20,6 +20,7 @@ final class MatcherRateScenario {
     private final MatcherLoad load;
     private final Figures figures;
     private final ResourceUsage usage;
+    private long highestTrialRate;
 
     private MatcherRateScenario(TemporaryCluster cluster, MatcherLoad load, Figures figures) {
         this.cluster = cluster;
@@ -59,12 +60,27 @@ final class MatcherRateScenario {
         load.runPhase(options.testbed.getRate(), options.warmUp);
 
         long rate = RateSearch.searchRate(options, this::runTrial);
+        measureSaturation(options.duration);
         checkFinalState(cluster, load);
         usage.addStateFigures(figures);
         figures.addFigure("orders_per_s", (double) rate, Target.atLeast(800_000));
     }
 
+    /** Offers twice the rate that ended the search. A phase ends as soon as it is overloaded, so short ones follow each other. */
+    private void measureSaturation(Duration duration) {
+        long startNs = System.nanoTime();
+        long answerCount = 0;
+        while (System.nanoTime() - startNs < duration.toNanos()) {
+            answerCount += load.runPhase(2.0 * highestTrialRate, duration)
+                    .latenciesUs()
+                    .getTotalCount();
+        }
+        figures.addFigure(
+                "saturated_answers_per_s", Math.rint(answerCount * 1e9 / (double) (System.nanoTime() - startNs)));
+    }
+
     private RateSearch.Verdict runTrial(String name, long rate, Duration duration) {
+        highestTrialRate = Math.max(highestTrialRate, rate);
         long startTerm = cluster.getNodes().getClient().queryMatchers().getTerm();
         HopTimes hopTimes = new HopTimes(cluster, cluster.listMatchers());
         hopTimes.startMeasuring();

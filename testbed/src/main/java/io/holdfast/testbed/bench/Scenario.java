@@ -79,6 +79,7 @@ enum Scenario {
     HALTED_FLOOD(Flood.HALTED_ORDERS),
     RESENT_ORDER_FLOOD(Flood.RESENT_ORDERS),
     RESEND_REQUEST_FLOOD(Flood.RESEND_REQUESTS),
+    OLD_CLORDID_FLOOD(Flood.OLD_CL_ORD_IDS),
     RANDOM_FLOOD(Flood.RANDOM_REQUESTS),
     STORAGE_LIMIT(StorageLimitScenario::runStorageLimit),
     /** Stands for the scenarios that {@link #streamParts} returns. */

@@ -32,7 +32,10 @@ public final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Arena arena = Arena.ofShared()) {
-            ChunkPool pool = ChunkPool.createOffHeap(arena);
+            ChunkPool pool = ChunkPool.selectStorage(files.stream()
+                            .mapToLong(file -> file.toFile().length())
+                            .sum())
+                    .apply(arena);
             List<Recording> recordings = new ArrayList<>();
             for (Path file : files) {
                 recordings.add(RecordingFile.readRecording(file, pool));
