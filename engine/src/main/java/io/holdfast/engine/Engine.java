@@ -47,8 +47,11 @@ public final class Engine implements Agent {
         this.history = new HistoryQueries(lifecycle::getState);
         this.archive = new ArchiveQueries(
                 lifecycle::getState,
-                new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()),
-                new TradeLister(environment.getDisk(), config.store(), lifecycle.getArchiveWorker()));
+                new BlockEncoder(environment.getDisk(), config.store(), lifecycle.getArchiveWorkers()),
+                new TradeLister(
+                        environment.getDisk(),
+                        config.store(),
+                        lifecycle.getArchiveWorkers().getFirst()));
     }
 
     public SessionQueries getSessions() {

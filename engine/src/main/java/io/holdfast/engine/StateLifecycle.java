@@ -51,6 +51,9 @@ final class StateLifecycle implements Agent {
     /** One compresses less than the image's write rate allows. */
     private static final int COMPRESSION_WORKER_COUNT = 2;
 
+    /** One encodes about 30 MB of an archive in a second. */
+    private static final int ARCHIVE_WORKER_COUNT = 2;
+
     private final Environment environment;
     private final Disk disk;
     private final DownloadPlanner downloadPlanner;
@@ -61,7 +64,7 @@ final class StateLifecycle implements Agent {
     private final Worker writeWorker;
     private final List<Worker> readWorkers;
     private final IntFunction<Worker> historyWorkers;
-    private final Worker archiveWorker;
+    private final List<Worker> archiveWorkers;
     private final Worker segmentWorker;
 
     /** Those that open the store's files by path. The last is the snapshot worker. */
@@ -115,9 +118,12 @@ final class StateLifecycle implements Agent {
                 .toList();
         submitTask(snapshotWorker, SnapshotReader::loadCompressionLibrary, () -> {});
         Worker repairWorker = workerFactory.apply("report-repair");
-        this.archiveWorker = workerFactory.apply("archive-encoder");
+        this.archiveWorkers = IntStream.range(0, ARCHIVE_WORKER_COUNT)
+                .mapToObj(index -> workerFactory.apply("archive-encoder-" + index))
+                .toList();
         this.segmentWorker = workerFactory.apply("report-compressor");
-        this.storeWorkers = Stream.concat(readWorkers.stream(), Stream.of(repairWorker, archiveWorker, snapshotWorker))
+        this.storeWorkers = Stream.of(readWorkers, archiveWorkers, List.of(repairWorker, snapshotWorker))
+                .flatMap(List::stream)
                 .toList();
         this.segmentCompressor = new SegmentCompressor(
                 environment,
@@ -162,8 +168,8 @@ final class StateLifecycle implements Agent {
         return readWorkers;
     }
 
-    Worker getArchiveWorker() {
-        return archiveWorker;
+    List<Worker> getArchiveWorkers() {
+        return archiveWorkers;
     }
 
     Pipeline getPipeline() {

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -20,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the order history in the report store. It has workers of its own, because matching must not wait behind a resend. */
 final class StoredHistory implements HistoryStore {
-    static final int WORKER_COUNT = 4;
+    static final int WORKER_COUNT = 8;
 
     private static final long RETRY_INTERVAL_NS = 10_000_000;
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Read(long[] locators, Consumer<byte[][]> onRead, boolean isRetry) {}
+    private record Read(long[] locators, Consumer<byte[][]> task, Consumer<byte[][]> onRead, boolean isRetry) {}
 
     private final ReportStore store;
     private final IntFunction<Worker> workers;
@@ -38,6 +40,10 @@ final class StoredHistory implements HistoryStore {
 
     private final Deque<Read> otherReads = new ArrayDeque<>();
     private final List<Read> failedReads = new ArrayList<>();
+
+    /** Each running task holds the read lock, and {@link #generation} changes under the write lock. */
+    private final ReadWriteLock taskLock = new ReentrantReadWriteLock();
+
     private int slotCount;
     private int generation;
     private int retryCount;
@@ -73,7 +79,7 @@ final class StoredHistory implements HistoryStore {
 
     @Override
     public void startRead(long[] locators, int sessionId, Consumer<byte[][]> onRead) {
-        (sessionId == NO_SESSION ? otherReads : requestReads).add(new Read(locators, onRead, false));
+        (sessionId == NO_SESSION ? otherReads : requestReads).add(new Read(locators, _ -> {}, onRead, false));
         if (sessionId != NO_SESSION) {
             requestReadCount++;
             readListener.accept(sessionId);
@@ -82,8 +88,19 @@ final class StoredHistory implements HistoryStore {
     }
 
     @Override
+    public void startTask(long[] locators, Consumer<byte[][]> task, Runnable onDone) {
+        otherReads.add(new Read(locators, task, _ -> onDone.run(), false));
+        startQueuedReads();
+    }
+
+    @Override
     public void cancelReads() {
-        generation++;
+        taskLock.writeLock().lock();
+        try {
+            generation++;
+        } finally {
+            taskLock.writeLock().unlock();
+        }
         retryCount = 0;
         requestReads.clear();
         otherReads.clear();
@@ -130,7 +147,7 @@ final class StoredHistory implements HistoryStore {
             for (long locator : read.locators) {
                 messages.addMessage(store, locator);
             }
-            worker.submit(new ResultTask<>(this::readRecords, records -> {
+            worker.submit(new ResultTask<>(() -> runTask(read, startGeneration), records -> {
                 boolean isDamaged = messages.isDamaged();
                 if (startGeneration == generation && isDamaged) {
                     onReadFailed(read, messages.getDamagedLocator());
@@ -144,7 +161,20 @@ final class StoredHistory implements HistoryStore {
             }));
         }
 
-        /** Blocks. */
+        /** Blocks, as {@link #readRecords} does. */
+        private byte[][] runTask(Read read, int startGeneration) {
+            byte[][] records = readRecords();
+            taskLock.readLock().lock();
+            try {
+                if (startGeneration == generation && !messages.isDamaged()) {
+                    read.task.accept(records);
+                }
+            } finally {
+                taskLock.readLock().unlock();
+            }
+            return records;
+        }
+
         private byte[][] readRecords() {
             messages.readFromDisk();
             byte[][] records = new byte[messages.isDamaged() ? 0 : messages.getMessageCount()][];
@@ -162,7 +192,7 @@ final class StoredHistory implements HistoryStore {
             } else {
                 retryCount++;
             }
-            failedReads.add(new Read(read.locators, read.onRead, true));
+            failedReads.add(new Read(read.locators, read.task, read.onRead, true));
         }
     }
 }

@@ -4,9 +4,11 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.engine.store.MissingRecord;
 import io.holdfast.engine.store.RecordSource;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.platform.Worker;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
@@ -99,6 +101,26 @@ class StoredHistoryTest {
             fixture.runFor(TimeUnit.MILLISECONDS.toNanos(10));
         }
         assertDuplicateOfFilledOrder(session);
+    }
+
+    /** The index that a task would write to is freed after the cancellation. */
+    @Test
+    void aSubmittedTaskDoesNotRunAfterACancellation() {
+        List<Worker.Task> submittedTasks = new ArrayList<>();
+        List<String> events = new ArrayList<>();
+        StoredHistory history = new StoredHistory(
+                null,
+                _ -> submittedTasks::add,
+                () -> new MessageBatch(null, CONFIG.store().segmentSize(), 1),
+                _ -> {});
+
+        history.startTask(new long[0], _ -> events.add("first ran"), () -> events.add("first done"));
+        history.cancelReads();
+        history.startTask(new long[0], _ -> events.add("second ran"), () -> events.add("second done"));
+        submittedTasks.forEach(Worker.Task::run);
+        submittedTasks.forEach(Worker.Task::onComplete);
+
+        assertThat(events).containsExactly("second ran", "second done");
     }
 
     private static TestSession fillOrders(EngineFixture fixture) {

@@ -11,6 +11,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgedReportEncoder;
 import io.holdfast.protocol.sbe.RecordLostEncoder;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,24 +19,28 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayList;
 
-/** Computes a sealed day's blocks on a worker: first those of its sessions, then one for each slice of the store. */
+/** Computes a sealed day's blocks on workers: first those of its sessions, then one for each slice of the store. */
 public final class BlockEncoder {
     // Parts of the state that have moved to the store. They repeat or locate reports, so an archive needs none.
     private static final int FIRST_INDEX_TEMPLATE_ID = 500;
     private static final int LAST_INDEX_TEMPLATE_ID = 519;
 
-    private final Worker worker;
+    /** Only {@code worker} uses the other components. */
+    private record Slot(
+            Worker worker, SliceReader reader, ExpandableArrayBuffer content, ExpandableArrayBuffer frame) {}
+
+    private final List<Slot> slots;
     private final int sliceSize;
 
-    // Only the worker uses these.
-    private final SliceReader reader;
-    private final ExpandableArrayBuffer content = new ExpandableArrayBuffer();
-    private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
-
-    public BlockEncoder(Disk disk, StoreConfig config, Worker worker) {
-        this.worker = worker;
+    public BlockEncoder(Disk disk, StoreConfig config, List<Worker> workers) {
         this.sliceSize = config.writeSize();
-        this.reader = new SliceReader(disk, config);
+        this.slots = workers.stream()
+                .map(worker -> new Slot(
+                        worker,
+                        new SliceReader(disk, config),
+                        new ExpandableArrayBuffer(),
+                        new ExpandableArrayBuffer()))
+                .toList();
     }
 
     /** {@code onEncoded} gets nothing if a record of the block is reclaimed or waits for a repair. */
@@ -45,12 +50,14 @@ public final class BlockEncoder {
             SealedDay day,
             int index,
             Consumer<Optional<ArchiveBlock>> onEncoded) {
+        Slot slot = slots.get(Math.floorMod(index, slots.size()));
         long sessionsOffset = (long) index * sliceSize;
         if (isSessionBlock(day, index)) {
             byte[] items = sessions.copyBytes(
                     sessionsOffset, (int) Math.min(sliceSize, day.sessionsLength() - sessionsOffset));
-            worker.submit(new ResultTask<>(
-                    () -> Optional.of(ArchiveBlock.compressContent(day.id(), index, false, items, items.length, frame)),
+            slot.worker.submit(new ResultTask<>(
+                    () -> Optional.of(
+                            ArchiveBlock.compressContent(day.id(), index, false, items, items.length, slot.frame)),
                     onEncoded));
             return;
         }
@@ -59,14 +66,15 @@ public final class BlockEncoder {
             onEncoded.accept(Optional.empty());
             return;
         }
-        SliceContent slice = new SliceContent(day);
-        Runnable readSlice = reader.prepareRead(store, range, slice);
+        SliceContent slice = new SliceContent(day, slot.content);
+        Runnable readSlice = slot.reader.prepareRead(store, range, slice);
         boolean isLast = range.end() == day.range().end();
         Supplier<ArchiveBlock> encode = () -> {
             readSlice.run();
-            return ArchiveBlock.compressContent(day.id(), index, isLast, content.byteArray(), slice.length, frame);
+            return ArchiveBlock.compressContent(
+                    day.id(), index, isLast, slot.content.byteArray(), slice.length, slot.frame);
         };
-        worker.submit(new ResultTask<>(encode, block -> {
+        slot.worker.submit(new ResultTask<>(encode, block -> {
             slice.gapPositions.forEachOrderedLong(store::markMissingRecord);
             // A record that no matcher has must not keep every later day from being reclaimed.
             boolean isFinal = slice.gapPositions.longStream().allMatch(store::isRecordLost);
@@ -92,12 +100,14 @@ public final class BlockEncoder {
     }
 
     /** Collects one block's items in {@code content}. */
-    private final class SliceContent implements SliceReader.MessageHandler {
+    private static final class SliceContent implements SliceReader.MessageHandler {
         final SealedDay day;
+        final ExpandableArrayBuffer content;
         final LongArrayList gapPositions = new LongArrayList();
         int length;
 
-        SliceContent(SealedDay day) {
+        SliceContent(SealedDay day, ExpandableArrayBuffer content) {
+            this.content = content;
             this.day = day;
         }
 

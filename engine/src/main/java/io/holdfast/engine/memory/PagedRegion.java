@@ -41,6 +41,10 @@ public final class PagedRegion {
     private @Nullable Reservation reservation;
     private @Nullable ByteBuffer buffer;
     private long allocatedPrefixSize;
+
+    /** The event loop also reads it for a region that a worker grows. */
+    private volatile long allocatedBytes;
+
     private long endAddress;
     private @Nullable CapturedRegion capture;
     private boolean isClearPending;
@@ -98,6 +102,7 @@ public final class PagedRegion {
         endAddress = 0;
         buffer = null;
         allocatedChunks.clear();
+        allocatedBytes = 0;
         allocatedPrefixSize = 0;
         updateViews();
     }
@@ -116,7 +121,7 @@ public final class PagedRegion {
     }
 
     public long getAllocatedBytes() {
-        return (long) allocatedChunks.cardinality() << chunkShift;
+        return allocatedBytes;
     }
 
     boolean isChunkAllocated(long address) {
@@ -204,6 +209,7 @@ public final class PagedRegion {
     private void allocateChunks(long address, int length) {
         ensureCapacity(address, length);
         allocatedChunks.set((int) (address >> chunkShift), (int) ((address + length - 1) >> chunkShift) + 1);
+        allocatedBytes = (long) allocatedChunks.cardinality() << chunkShift;
         allocatedPrefixSize = (long) allocatedChunks.nextClearBit(0) << chunkShift;
         endAddress = (long) allocatedChunks.length() << chunkShift;
         updateViews();

@@ -7,6 +7,8 @@ import org.agrona.UnsafeApi;
  * sets. The hottest tables extend this class, because each further reference costs a load and a GC barrier.
  */
 public class RegionView {
+    private static final int ALLOCATION_STEP_SIZE = 1 << 30;
+
     private final PagedRegion region;
     private long base;
     private long readLimit;
@@ -67,6 +69,13 @@ public class RegionView {
             region.prepareWrite(address, length);
         }
         return base + address;
+    }
+
+    /** Allocates the first {@code size} bytes. Outside a capture, a write to them then changes no field, so any thread may do it. */
+    public final void allocatePrefix(long size) {
+        for (long address = 0; address < size; address += ALLOCATION_STEP_SIZE) {
+            getWritePointer(address, (int) Math.min(size - address, ALLOCATION_STEP_SIZE));
+        }
     }
 
     /** Queues the cache line at {@code address}, which may be out of range. */

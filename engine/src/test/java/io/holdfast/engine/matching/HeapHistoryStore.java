@@ -40,6 +40,11 @@ final class HeapHistoryStore implements HistoryStore {
     }
 
     @Override
+    public void startTask(long[] locators, Consumer<byte[][]> task, Runnable onDone) {
+        startRead(locators, NO_SESSION, task.andThen(_ -> onDone.run()));
+    }
+
+    @Override
     public void cancelReads() {
         pendingReads.clear();
     }

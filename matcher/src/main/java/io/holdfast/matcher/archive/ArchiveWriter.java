@@ -31,7 +31,7 @@ final class ArchiveWriter {
     /** Of compressed blocks, for which about five times as much is read. See journal/decisions/archive.md. */
     private static final long MIN_BYTES_PER_SECOND = 1536 * 1024;
 
-    private static final long MAX_BYTES_PER_SECOND = 32 << 20;
+    private static final long MAX_BYTES_PER_SECOND = 64 << 20;
 
     /** A file that would take longer at the lowest rate is written faster. */
     private static final long TARGET_DURATION_S = 150;

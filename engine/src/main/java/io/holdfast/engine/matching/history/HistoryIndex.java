@@ -5,6 +5,7 @@ import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.memory.StateMemory;
+import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 
 /** Tells which records may hold a ClOrdID or an OrderID, and where they are stored. It is a cache outside the image. */
@@ -15,20 +16,16 @@ final class HistoryIndex {
     private static final int FIRST_RECORD = 8;
     private static final int PREVIOUS_BLOCK = 12;
 
-    /** Each key and each OrderID of an entry takes at least two bytes. */
-    private static final int MAX_KEYS_PER_ENTRY = IndexLog.MAX_ENTRY_SIZE / 2;
+    private interface KeyConsumer {
+        void onKey(long hash, int record);
+    }
 
     private final StateMemory cacheMemory;
     private final HistoryTables tables;
     private final OrderIdTable orderIds;
-    private final KeyIndex keys;
+    private final PartitionedKeyIndex keys;
     private final RecordTable blocks;
     private final ClOrdIdIndex stage;
-
-    // The keys of the entry that is being added.
-    private final long[] hashes = new long[MAX_KEYS_PER_ENTRY];
-    private final int[] records = new int[MAX_KEYS_PER_ENTRY];
-    private int keyCount;
 
     HistoryIndex(
             StateMemory cacheMemory,
@@ -40,20 +37,20 @@ final class HistoryIndex {
         this.cacheMemory = cacheMemory;
         this.tables = tables;
         this.orderIds = orderIds;
-        keys = new KeyIndex(cacheMemory, config, tables::isRestored);
+        keys = new PartitionedKeyIndex(cacheMemory, config, tables::isRestored);
         blocks = new RecordTable(cacheMemory, BLOCKS_REGION_NAME, BLOCK_SIZE);
     }
 
     /** The index must not be used afterwards. */
     void freeMemory() {
         stage.setEvictedKeys(null);
-        cacheMemory.removeRegion(KeyIndex.REGION_NAME);
+        keys.freeMemory();
         cacheMemory.removeRegion(BLOCKS_REGION_NAME);
         orderIds.clearElements();
     }
 
     /** Only the load may use the result. */
-    KeyIndex getKeys() {
+    PartitionedKeyIndex getKeys() {
         return keys;
     }
 
@@ -64,18 +61,21 @@ final class HistoryIndex {
 
     /** Adds the {@link IndexEntry} of a new block. */
     void addEntry(ByteCursor entry) {
-        readEntry(entry);
-        for (int index = 0; index < keyCount; index++) {
-            stage.queueEvictedKey(hashes[index], records[index]);
-        }
+        readEntry(entry, orderIds.getRange(), stage::queueEvictedKey);
     }
 
-    /** Like {@link #addEntry}, with {@link KeyIndex#appendEntry}. */
-    void loadEntry(ByteCursor entry) {
-        readEntry(entry);
-        for (int index = 0; index < keyCount; index++) {
-            keys.appendEntry(hashes[index], records[index]);
-        }
+    /** Returns a consumer of index pages that several workers may run at once, because no table but the keys' grows in it. */
+    Consumer<byte[][]> createPageLoader() {
+        blocks.allocatePrefix((long) tables.getBlockCount() * BLOCK_SIZE);
+        OrderIdTable.Range range = orderIds.allocateRange();
+        return pages -> {
+            PartitionedKeyIndex.Appender appender = keys.new Appender();
+            KeyConsumer consumer = appender::appendKey;
+            for (byte[] page : pages) {
+                IndexLog.forEachEntry(page, entry -> readEntry(entry, range, consumer));
+            }
+            appender.flushKeys();
+        };
     }
 
     /** Replaces {@code target} by the records that may hold the key, in the same order on every replica. */
@@ -133,8 +133,8 @@ final class HistoryIndex {
         return blocks.getInt(block, PREVIOUS_BLOCK);
     }
 
-    /** Adds the block and the OrderIDs that the table covers, and collects the other keys. */
-    private void readEntry(ByteCursor entry) {
+    /** Adds the block and the OrderIDs that {@code range} covers, and passes the other keys on. */
+    private void readEntry(ByteCursor entry, OrderIdTable.Range range, KeyConsumer consumer) {
         long locator = entry.readFixed(Long.BYTES);
         int block = (int) entry.readFixed(Integer.BYTES);
         blocks.putLong(block, LOCATOR, locator);
@@ -143,30 +143,21 @@ final class HistoryIndex {
         blocks.putInt(block, FIRST_RECORD, firstRecord);
         int endRecord = firstRecord + (int) entry.readFixed(Short.BYTES);
         long orderId = 0;
-        keyCount = 0;
         for (int record = firstRecord; record < endRecord; record++) {
             boolean isCurrent = !tables.isRestored(record);
             int flags = entry.readByte();
             if ((flags & IndexEntry.ORDER_ID_FLAG) != 0) {
                 orderId += entry.readSigned();
-                if (isCurrent) {
-                    addOrderId(orderId, record);
+                if (isCurrent && !range.trySetRecord(orderId, record)) {
+                    consumer.onKey(hashOrderId(orderId), record);
                 }
             }
             for (int count = flags & ~IndexEntry.ORDER_ID_FLAG; count > 0; count--) {
-                hashes[keyCount] = entry.readFixed(IndexEntry.HASH_SIZE);
-                records[keyCount] = record;
-                keyCount += isCurrent ? 1 : 0;
+                long hash = entry.readFixed(IndexEntry.HASH_SIZE);
+                if (isCurrent) {
+                    consumer.onKey(hash, record);
+                }
             }
-        }
-    }
-
-    private void addOrderId(long orderId, int record) {
-        if (orderIds.coversOrderId(orderId)) {
-            orderIds.setRecord(orderId, record);
-        } else {
-            hashes[keyCount] = hashOrderId(orderId);
-            records[keyCount++] = record;
         }
     }
 

@@ -26,7 +26,10 @@ public interface HistoryStore {
      */
     void startRead(long[] locators, int sessionId, Consumer<byte[][]> onRead);
 
-    /** No earlier read completes afterwards. */
+    /** Like {@link #startRead} for no session, but {@code task} gets the records on a worker, and {@code onDone} then runs on the event loop. */
+    void startTask(long[] locators, Consumer<byte[][]> task, Runnable onDone);
+
+    /** Waits for the tasks that are running. No earlier task starts, and no earlier read completes, afterwards. */
     void cancelReads();
 
     /** Tells whether a read waits for the repair of a record. */

@@ -1,19 +1,25 @@
 package io.holdfast.engine.matching.history;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Fills an empty {@link HistoryIndex} from the {@link IndexLog}, which must not change meanwhile. */
+/** Fills an empty {@link HistoryIndex} from the {@link IndexLog}, which must not change meanwhile, on the store's workers. */
 final class IndexLoader {
-    private static final int MAX_ACTIVE_READ_COUNT = 8;
-    private static final int SORTED_ENTRIES_PER_STEP = 100_000;
+    /** Further tasks would only wait in the store's queue, with their locators. */
+    private static final int MAX_ACTIVE_TASK_COUNT = 32;
+
+    private static final long[] NO_LOCATORS = {};
 
     private final HistoryIndex index;
     private final IndexLog log;
     private final HistoryStore store;
-    private boolean isStarted;
+    private @Nullable Consumer<byte[][]> pageLoader;
     private int nextPage;
-    private int activeReadCount;
-    private int nextShard;
+    private int nextSortStep;
+    private int activeTaskCount;
 
     IndexLoader(HistoryIndex index, IndexLog log, HistoryStore store) {
         this.index = index;
@@ -21,45 +27,35 @@ final class IndexLoader {
         this.store = store;
     }
 
-    /** Does a bounded step, and tells whether the index is complete. */
+    /** Starts the next tasks, and tells whether the index is complete. */
     boolean continueLoading() {
-        if (!isStarted) {
-            isStarted = true;
-            log.forEachPendingPage(this::loadPage);
+        if (pageLoader == null) {
+            pageLoader = index.createPageLoader();
+            List<byte[]> pendingPages = new ArrayList<>();
+            log.forEachPendingPage(page -> pendingPages.add(page.clone()));
+            pageLoader.accept(pendingPages.toArray(byte[][]::new));
         }
-        startReads();
-        KeyIndex keys = index.getKeys();
-        for (int count = 0; !isReading() && nextShard < keys.getShardCount() && count < SORTED_ENTRIES_PER_STEP; ) {
-            count += keys.sortShard(nextShard++);
-        }
-        return nextShard == keys.getShardCount();
-    }
-
-    /** Tells whether only the completion of a read lets the load go on. */
-    boolean isReading() {
-        return activeReadCount > 0;
-    }
-
-    private void startReads() {
-        for (; activeReadCount < MAX_ACTIVE_READ_COUNT && nextPage < log.getPageCount(); activeReadCount++) {
+        while (activeTaskCount < MAX_ACTIVE_TASK_COUNT && nextPage < log.getPageCount()) {
             int endPage = Math.min(log.getPageCount(), nextPage + HistoryStore.MAX_RECORDS_PER_READ);
-            long[] locators = IntStream.range(nextPage, endPage)
-                    .mapToLong(log::getPageLocator)
-                    .toArray();
+            startTask(
+                    IntStream.range(nextPage, endPage)
+                            .mapToLong(log::getPageLocator)
+                            .toArray(),
+                    pageLoader);
             nextPage = endPage;
-            store.startRead(locators, HistoryStore.NO_SESSION, this::onPagesRead);
         }
+        if (activeTaskCount == 0) {
+            PartitionedKeyIndex keys = index.getKeys();
+            while (nextSortStep < keys.getSortStepCount()) {
+                int step = nextSortStep++;
+                startTask(NO_LOCATORS, _ -> keys.runSortStep(step));
+            }
+        }
+        return activeTaskCount == 0;
     }
 
-    private void onPagesRead(byte[][] pages) {
-        activeReadCount--;
-        startReads();
-        for (byte[] page : pages) {
-            loadPage(page);
-        }
-    }
-
-    private void loadPage(byte[] page) {
-        IndexLog.forEachEntry(page, index::loadEntry);
+    private void startTask(long[] locators, Consumer<byte[][]> task) {
+        activeTaskCount++;
+        store.startTask(locators, task, () -> activeTaskCount--);
     }
 }

@@ -1,9 +1,7 @@
 package io.holdfast.engine.matching.history;
 
-import io.holdfast.engine.matching.stage.EvictedKeys;
 import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.RegionView;
-import io.holdfast.engine.memory.StateMemory;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.agrona.BitUtil;
@@ -18,9 +16,7 @@ import org.agrona.collections.IntArrayList;
  * entries are sorted by fingerprint, so a miss ends after a few slots, and a shard grows by an eighth in one sequential pass. The
  * shards fill evenly, so their pages are interleaved in one region: row {@code n} holds page {@code n} of each.
  */
-final class KeyIndex implements EvictedKeys {
-    static final String REGION_NAME = "history.keys";
-
+final class KeyIndex {
     // The slots that most operations stay within.
     private static final int SLOTS_PER_LOOKUP = 6;
     private static final int SLOTS_PER_INSERTION = 17;
@@ -71,28 +67,26 @@ final class KeyIndex implements EvictedKeys {
     private int[] bucketEnds = {};
 
     /** A new entry may replace one with the same hash whose record {@code isObsolete}. */
-    KeyIndex(StateMemory memory, HistoryConfig config, IntPredicate isObsolete) {
-        this.region = new RegionView(memory, REGION_NAME);
+    KeyIndex(RegionView region, int shardCount, int fingerprintBits, IntPredicate isObsolete) {
+        this.region = region;
         this.isObsolete = isObsolete;
-        shardMask = config.shardCount() - 1;
-        fingerprintMask = (-1L << (Integer.SIZE - config.fingerprintBits())) & 0xFFFF_FFFFL;
-        rowSize = (config.shardCount() + 1L) * PAGE_SIZE;
-        rowCounts = new char[config.shardCount()];
-        remainingCounts = new int[config.shardCount()];
-        appendedCounts = new int[config.shardCount()];
+        shardMask = shardCount - 1;
+        fingerprintMask = (-1L << (Integer.SIZE - fingerprintBits)) & 0xFFFF_FFFFL;
+        rowSize = (shardCount + 1L) * PAGE_SIZE;
+        rowCounts = new char[shardCount];
+        remainingCounts = new int[shardCount];
+        appendedCounts = new int[shardCount];
     }
 
     int getShardCount() {
         return rowCounts.length;
     }
 
-    @Override
-    public void prefetchLookup(long hash, PrefetchQueue queue) {
+    void prefetchLookup(long hash, PrefetchQueue queue) {
         prefetchHash(hash, SLOTS_PER_LOOKUP, queue);
     }
 
-    @Override
-    public boolean mayContain(long hash) {
+    boolean mayContain(long hash) {
         int shard = toShard(hash);
         long fingerprint = toFingerprint(hash);
         int slotCount = rowCounts[shard] * SLOTS_PER_PAGE;
@@ -105,16 +99,8 @@ final class KeyIndex implements EvictedKeys {
         return false;
     }
 
-    @Override
-    public void addKeys(long[] hashes, int[] records, int count) {
-        for (int index = 0; index < count; index++) {
-            prefetchHash(hashes[index], SLOTS_PER_INSERTION, ownQueue);
-        }
-        ownQueue.readLines();
-        for (int index = 0; index < count; index++) {
-            addEntry(hashes[index], records[index]);
-        }
-        preallocateRows();
+    void prefetchInsertion(long hash, PrefetchQueue queue) {
+        prefetchHash(hash, SLOTS_PER_INSERTION, queue);
     }
 
     /** Queues {@code slotCount} slots from the hash's own slot on. */
@@ -153,7 +139,7 @@ final class KeyIndex implements EvictedKeys {
     }
 
     /** Takes one small step towards the memory that the next growth needs. */
-    private void preallocateRows() {
+    void preallocateRows() {
         boolean isNearlyFull =
                 totalEntryCount > PREALLOCATION_LOAD * getShardCount() * computeEntryLimit(0, maxRowCount);
         if (preallocatedSize < (isNearlyFull ? toNextRowCount(maxRowCount) : maxRowCount) * rowSize) {
@@ -163,7 +149,21 @@ final class KeyIndex implements EvictedKeys {
     }
 
     /** Fills a new index much faster than {@link #addEntry}. Each shard then needs {@link #sortShard} before any other use. */
-    void appendEntry(long hash, int record) {
+    void appendEntries(long[] hashes, int[] records, int count) {
+        for (int start = 0; start < count; start += QUEUE_CAPACITY) {
+            int end = Math.min(count, start + QUEUE_CAPACITY);
+            for (int index = start; index < end; index++) {
+                int shard = toShard(hashes[index]);
+                region.prefetchLine(toAddress(shard, appendedCounts[shard]), ownQueue);
+            }
+            ownQueue.readLines();
+            for (int index = start; index < end; index++) {
+                appendEntry(hashes[index], records[index]);
+            }
+        }
+    }
+
+    private void appendEntry(long hash, int record) {
         int shard = toShard(hash);
         long address = toAddress(shard, appendedCounts[shard]++);
         if (address >= preallocatedSize) {
@@ -175,15 +175,15 @@ final class KeyIndex implements EvictedKeys {
         totalEntryCount++;
     }
 
-    /** Returns the shard's entry count. */
-    int sortShard(int shard) {
+    void sortShard(int shard) {
         int count = appendedCounts[shard];
         if (count == 0) {
-            return 0;
+            return;
         }
         ensureCapacity(count);
         // A counting sort by the fingerprint's high bits leaves about one entry in each bucket.
         Arrays.fill(bucketEnds, 0, count + 1, 0);
+        prefetchShard(shard, count);
         for (int slot = 0; slot < count; slot++) {
             unsortedEntries[slot] = region.getLong(toAddress(shard, slot));
             bucketEnds[scaleFingerprint(unsortedEntries[slot] >>> RECORD_BITS, count) + 1]++;
@@ -208,7 +208,6 @@ final class KeyIndex implements EvictedKeys {
             rowCount = toNextRowCount(rowCount);
         }
         writeShard(shard, count, rowCount);
-        return count;
     }
 
     private void insertEntry(int shard, long entry) {
@@ -233,16 +232,20 @@ final class KeyIndex implements EvictedKeys {
         totalEntryCount++;
     }
 
-    /** Copies the shard to {@link #entries}, and returns their count. */
-    private int readShard(int shard) {
-        ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
-        for (int slot = 0; slot < rowCounts[shard] * SLOTS_PER_PAGE; slot += SLOTS_PER_LINE) {
+    private void prefetchShard(int shard, int slotCount) {
+        for (int slot = 0; slot < slotCount; slot += SLOTS_PER_LINE) {
             region.prefetchLine(toAddress(shard, slot), ownQueue);
             if (slot / SLOTS_PER_LINE % QUEUE_CAPACITY == QUEUE_CAPACITY - 1) {
                 ownQueue.readLines();
             }
         }
         ownQueue.readLines();
+    }
+
+    /** Copies the shard to {@link #entries}, and returns their count. */
+    private int readShard(int shard) {
+        ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
+        prefetchShard(shard, rowCounts[shard] * SLOTS_PER_PAGE);
         int count = 0;
         for (int row = 0; row < rowCounts[shard]; row++) {
             long pointer = region.getReadPointer(toAddress(shard, row * SLOTS_PER_PAGE));

@@ -83,16 +83,14 @@ public final class OrderHistory {
         return day != null && day.loader != null;
     }
 
-    /** Does a bounded step, and returns the work count. */
+    /** Returns the work count. Only the completion of a store's task lets a load go on. */
     public int continueLoading() {
-        if (day == null || day.loader == null) {
+        if (day == null || day.loader == null || !day.loader.continueLoading()) {
             return 0;
         }
-        if (day.loader.continueLoading()) {
-            day.loader = null;
-            day.index.publishKeys();
-        }
-        return day.loader != null && day.loader.isReading() ? 0 : 1;
+        day.loader = null;
+        day.index.publishKeys();
+        return 1;
     }
 
     /** Tells whether a wait may last longer than a read. */
@@ -127,6 +125,7 @@ public final class OrderHistory {
                 && (!clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
                         || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
                 && (!request.isAmendment()
+                        || request.hasOnlyOrderId()
                         || isOrigClOrdIdResolved(request)
                         || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
                 && (request.type == RequestType.STATUS

@@ -12,7 +12,18 @@ public final class OrderIdTable {
     public static final int NO_RECORD = -1;
 
     private static final String REGION_NAME = "history.order-ids";
-    private static final int ALLOCATION_STEP_SIZE = 1 << 30;
+
+    /** The OrderIDs that the table covered at one time. A close or a forced recovery does not affect a worker that holds it. */
+    public record Range(RegionView elements, long baseOrderId, long lastOrderId) {
+        /** Returns false if {@code orderId} is not covered. */
+        public boolean trySetRecord(long orderId, int record) {
+            boolean isCovered = orderId > baseOrderId && orderId <= lastOrderId;
+            if (isCovered) {
+                elements.putInt(toAddress(orderId, baseOrderId), ~record);
+            }
+            return isCovered;
+        }
+    }
 
     private final StateMemory cacheMemory;
     private final Orders orders;
@@ -24,11 +35,8 @@ public final class OrderIdTable {
         this.orders = orders;
         this.counters = counters;
         elements = new RegionView(cacheMemory, REGION_NAME);
-        long size = (counters.getLastOrderId() - counters.getDenseOrderIdBase()) * Integer.BYTES;
-        for (long address = 0; address < size; address += ALLOCATION_STEP_SIZE) {
-            // A write beyond the allocated prefix of a region is slow.
-            elements.getWritePointer(address, (int) Math.min(size - address, ALLOCATION_STEP_SIZE));
-        }
+        // A write beyond the allocated prefix of a region is slow.
+        allocateRange();
         for (int order = 1; order <= orders.getHighestOrder(); order++) {
             if (orders.isAllocated(order) && coversOrderId(orders.getOrderId(order))) {
                 setOrder(orders.getOrderId(order), order);
@@ -40,13 +48,21 @@ public final class OrderIdTable {
         return orderId > counters.getDenseOrderIdBase() && orderId <= counters.getLastOrderId();
     }
 
-    /** Requires {@link #coversOrderId}, as {@link #setRecord} does. */
+    /** Requires {@link #coversOrderId}. */
     public void setOrder(long orderId, int order) {
         elements.putInt(toAddress(orderId), order);
     }
 
-    public void setRecord(long orderId, int record) {
-        elements.putInt(toAddress(orderId), ~record);
+    public Range getRange() {
+        return new Range(elements, counters.getDenseOrderIdBase(), counters.getLastOrderId());
+    }
+
+    /** Like {@link #getRange}, for several workers. */
+    public Range allocateRange() {
+        if (coversOrderId(counters.getLastOrderId())) {
+            elements.allocatePrefix(toAddress(counters.getLastOrderId() + 1));
+        }
+        return getRange();
     }
 
     /** Returns 0 unless the order is covered and in the state. */
@@ -70,11 +86,16 @@ public final class OrderIdTable {
         elements = new RegionView(cacheMemory, REGION_NAME);
     }
 
-    private int getElement(long orderId) {
+    /** The result is not validated, so only a prefetch may use it elsewhere. */
+    public int getElement(long orderId) {
         return coversOrderId(orderId) ? elements.getInt(toAddress(orderId)) : 0;
     }
 
     private long toAddress(long orderId) {
-        return (orderId - counters.getDenseOrderIdBase()) * Integer.BYTES;
+        return toAddress(orderId, counters.getDenseOrderIdBase());
+    }
+
+    private static long toAddress(long orderId, long baseOrderId) {
+        return (orderId - baseOrderId) * Integer.BYTES;
     }
 }

@@ -168,6 +168,10 @@ public final class Request {
         return type == RequestType.CANCEL || type == RequestType.REPLACE;
     }
 
+    public boolean hasOnlyOrderId() {
+        return origClOrdId.isEmpty() && orderId > 0;
+    }
+
     /** Tells whether this is a new order whose remainder would rest in the book. */
     public boolean isRestingOrder() {
         return type == RequestType.NEW_ORDER
