@@ -203,6 +203,9 @@ final class Pipeline {
         state.sessions.prefetchRows(sessionIds, next.getSize(), queue);
         listener.onReportsExpected(sessionIds, next.getSize());
         prefetchSessionRecords(next, 0);
+        for (int index = 0; index < next.getRecordCount(); index++) {
+            state.numbering.prefetchForRecord(next.getRecordSessionIds()[index], queue);
+        }
         state.store.prefetchEnd(next.getSize(), queue);
 
         state.matching.startGroup(next, queue);

@@ -68,6 +68,7 @@ final class MatchingState {
     final SessionOrders sessionOrders;
     final CancelBarriers barriers;
     final HeldCancelTargets heldCancelTargets;
+    final OrderIdTable orderIds;
     final LostOrderIds lostOrderIds;
     final SelfTradeCancels selfTradeCancels;
     final SweepQueue sweepQueue;
@@ -113,7 +114,7 @@ final class MatchingState {
         subscriptions = new StatusSubscriptions(memory, texts, attributes);
         bookEvents = new BookEvents(memory, orders, instruments, hours.isOpen());
         barriers = new CancelBarriers(memory, sessionRecords, orders, counters, bookEvents);
-        OrderIdTable orderIds = new OrderIdTable(memory.getCacheMemory(), orders, counters);
+        orderIds = new OrderIdTable(memory.getCacheMemory(), orders, counters);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters, orderIds, rules);
         lostOrderIds = new LostOrderIds(memory);
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers);

@@ -96,6 +96,7 @@ final class RequestPrefetcher {
         startTargetChains(group, queue);
         sink.prefetchStreamEnds(group.getSessionIds(), group.size, queue);
         startBookChains(group.bookVisits, queue);
+        prefetchControls(group, queue);
         queue.readLines();
 
         prefetchTargetRemovals(queue);
@@ -114,6 +115,9 @@ final class RequestPrefetcher {
 
     private void prefetchFirstRecords(RequestGroup group, PrefetchQueue queue) {
         state.clOrdIds.prefetchTexts(group.targetClOrdIds, group.targetCount, queue);
+        for (int index = 0; index < group.targetOrderIdCount; index++) {
+            state.orderIds.prefetchOrderId(group.targetOrderIds[index], queue);
+        }
         state.policies.prefetchRecords(group.getSessionIds(), group.size, queue);
         sink.prefetchStreams(group.getSessionIds(), group.size, queue);
         state.positions.prefetchSessions(group.getSessionIds(), group.size, queue);
@@ -126,16 +130,33 @@ final class RequestPrefetcher {
         orders.prefetchNewRecords(group.size / 2 + 1, queue);
     }
 
+    private void prefetchControls(RequestGroup group, PrefetchQueue queue) {
+        state.firms.prefetchFirms(group.getSessionIds(), group.size, queue);
+        for (int index = 0; index < group.size; index++) {
+            int instrumentIndex = group.getInstrumentIndex(index);
+            if (state.instruments.getInstrument(instrumentIndex).hasBand()) {
+                state.bands.prefetchBand(instrumentIndex, queue);
+                state.staticBands.prefetchBand(instrumentIndex, queue);
+            }
+        }
+    }
+
     private void startTargetChains(RequestGroup group, PrefetchQueue queue) {
         ClOrdIds clOrdIds = state.clOrdIds;
         for (int index = 0, count = group.targetCount; index < count; index++) {
-            int order = clOrdIds.getOrder(group.targetClOrdIds[index]);
-            orders.prefetchRecord(order, queue);
-            targetOrders.addChain(order, 0);
+            startTargetChain(clOrdIds.getOrder(group.targetClOrdIds[index]), queue);
+        }
+        for (int index = 0; index < group.targetOrderIdCount; index++) {
+            startTargetChain(state.orderIds.getElement(group.targetOrderIds[index]), queue);
         }
         for (int index = 0, count = group.hasHeldRequest() ? group.targetCount : 0; index < count; index++) {
             state.positions.prefetchPosition(group.targetClOrdIds[index], queue);
         }
+    }
+
+    private void startTargetChain(int order, PrefetchQueue queue) {
+        orders.prefetchRecord(order, queue);
+        targetOrders.addChain(order, 0);
     }
 
     private void startBookChains(BookVisits visits, PrefetchQueue queue) {
@@ -226,7 +247,7 @@ final class RequestPrefetcher {
     }
 
     private void prefetchRemoval(int order, PrefetchQueue queue) {
-        if (!orders.isOpen(order)) {
+        if (!orders.isOpen(order) || !orders.isAllocated(order)) {
             return;
         }
         orders.prefetchReferences(order, queue);

@@ -77,8 +77,12 @@ final class AppliedSeqNums {
     }
 
     void prefetchBitmap(int bitmapId, int round, PrefetchQueue queue) {
-        rows.prefetchRow(bitmapId, queue);
+        prefetchRow(bitmapId, queue);
         words.prefetchForAppend(bitmapId, round, queue);
+    }
+
+    void prefetchRow(int bitmapId, PrefetchQueue queue) {
+        rows.prefetchRow(bitmapId, queue);
     }
 
     boolean containsSeqNum(int bitmapId, long seqNum) {

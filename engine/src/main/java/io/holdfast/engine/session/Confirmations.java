@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import io.holdfast.protocol.sbe.SessionStateEncoder;
@@ -32,6 +33,11 @@ final class Confirmations {
         this.sessionRows = sessionRows;
         this.runs = runs;
         this.streams = streams;
+    }
+
+    void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        rows.prefetchRow(sessionId, queue);
+        rows.prefetchCell(sessionId, SEQ_NUM, queue);
     }
 
     /** Must precede the delivery that {@code record} reports. */

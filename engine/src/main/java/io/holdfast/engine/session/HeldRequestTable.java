@@ -309,6 +309,11 @@ public final class HeldRequestTable {
         }
     }
 
+    void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        rows.prefetchCell(sessionId, RAISED_SEQ_NUM, queue);
+        appliedSeqNums.prefetchRow(sessionId, queue);
+    }
+
     void onInboundRecorded(int sessionId, long nextInboundSeqNum) {
         appliedSeqNums.clearIfBelow(sessionId, nextInboundSeqNum);
         if (rows.getFlag(sessionId, RAISED_SEQ_NUM)) {

@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
@@ -78,6 +79,10 @@ public final class MovingSessions {
         if (lastEntryTimeNs != 0) {
             shiftDeadlines(Math.max(0, endTimeNs - Math.max(startTimeNs, lastEntryTimeNs)));
         }
+    }
+
+    void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        rows.prefetchRow(FIRST_SESSION_ROW + sessionId, queue);
     }
 
     /** Applies the policy of a session that has no connection, unless its deadline is still ahead. */

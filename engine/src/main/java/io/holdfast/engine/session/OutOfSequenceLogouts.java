@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /**
@@ -13,6 +14,10 @@ final class OutOfSequenceLogouts {
 
     OutOfSequenceLogouts(StateMemory memory) {
         this.sendingTimesNs = new LongTable(memory, "sessions.out-of-sequence-logouts", 1);
+    }
+
+    void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        sendingTimesNs.prefetchRow(sessionId, queue);
     }
 
     void addLogout(int sessionId, long logonSendingTimeNs) {

@@ -1,6 +1,7 @@
 package io.holdfast.engine.session;
 
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 
 /** The highest outagePhase of each session's epoch. It is a counter, so that a journal replay cannot bring an earlier one back. */
@@ -12,6 +13,10 @@ final class OutagePhases {
 
     OutagePhases(StateMemory memory) {
         rows = new LongTable(memory, "sessions.outage-phases", 1);
+    }
+
+    void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        rows.prefetchRow(sessionId, queue);
     }
 
     void raisePhase(int sessionId, int phase) {

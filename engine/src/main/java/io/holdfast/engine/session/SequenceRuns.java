@@ -204,6 +204,7 @@ public final class SequenceRuns {
 
     public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {
         elements.prefetchForAppend(sessionId, round, queue);
+        deliveredSeqNums.prefetchRow(sessionId, queue);
     }
 
     /** Stores the unfinished run of each session that has a report from {@code position} on. */

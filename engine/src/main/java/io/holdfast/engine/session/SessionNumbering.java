@@ -1,5 +1,6 @@
 package io.holdfast.engine.session;
 
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.ResponseBlocks;
@@ -81,6 +82,15 @@ public final class SessionNumbering {
         if (!table.isLoggedOn(sessionId)) {
             movingSessions.cancelUnlessMoving(sessionId);
         }
+    }
+
+    /** Queues the rows of the small tables that {@link #applyRecord} reads for every record. */
+    public void prefetchForRecord(int sessionId, PrefetchQueue queue) {
+        table.confirmations.prefetchForRecord(sessionId, queue);
+        table.legacyRefusals.outOfSequenceLogouts.prefetchForRecord(sessionId, queue);
+        table.outagePhases.prefetchForRecord(sessionId, queue);
+        heldRequests.prefetchForRecord(sessionId, queue);
+        movingSessions.prefetchForRecord(sessionId, queue);
     }
 
     public void applyRecord(int clientId, SequenceRecordDecoder record) {

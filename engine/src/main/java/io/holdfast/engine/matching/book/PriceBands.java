@@ -2,6 +2,7 @@ package io.holdfast.engine.matching.book;
 
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 
@@ -28,6 +29,10 @@ public final class PriceBands {
 
     public PriceBands(StateMemory memory) {
         records = new RecordTable(memory, "matching.priceBands", RECORD_SIZE);
+    }
+
+    public void prefetchBand(int instrumentIndex, PrefetchQueue queue) {
+        records.prefetchRecord(instrumentIndex, queue);
     }
 
     int getBasisPoints(int instrumentIndex) {

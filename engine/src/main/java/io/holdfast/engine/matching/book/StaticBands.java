@@ -2,6 +2,7 @@ package io.holdfast.engine.matching.book;
 
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.memory.LongTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.DefineInstrumentDecoder;
@@ -36,6 +37,10 @@ public final class StaticBands {
                 table.getValue(instrument.index(), REFERENCE_PRICE),
                 (int) table.getValue(instrument.index(), BASIS_POINTS),
                 isBuy);
+    }
+
+    public void prefetchBand(int instrumentIndex, PrefetchQueue queue) {
+        table.prefetchCell(instrumentIndex, REFERENCE_PRICE, queue);
     }
 
     public long getAuctionDurationNs(int instrumentIndex) {

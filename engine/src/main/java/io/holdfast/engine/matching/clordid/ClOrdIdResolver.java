@@ -119,7 +119,7 @@ public final class ClOrdIdResolver {
     }
 
     public boolean namesOnlyOrderId(Request request) {
-        return request.origClOrdId.isEmpty() && request.orderId > 0 && rules.isVersion3Active();
+        return request.hasOnlyOrderId() && rules.isVersion3Active();
     }
 
     /** Like its ClOrdIDs, the OrderID of a finished order leads to it only until the end of its day. */

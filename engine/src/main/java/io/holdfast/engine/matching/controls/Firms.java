@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.engine.matching.table.RecordTable;
+import io.holdfast.engine.memory.PrefetchQueue;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmInfoEncoder;
@@ -171,9 +172,19 @@ public final class Firms {
     public void encodeFirm(int firmId, FirmInfoEncoder encoder) {
         encoder.blocked(Messages.toFlag(records.getInt(firmId, IS_BLOCKED) != 0))
                 .maxOpenNotional(records.getLong(firmId, MAX_OPEN_NOTIONAL))
-                .openNotional(loadOpenNotional(firmId).divideRoundingUp(Messages.PRICE_SCALE))
+                .openNotional(loadOpenNotional(firmId).divideRoundingUp((int) Messages.PRICE_SCALE))
                 .maxExecutedNotional(records.getLong(firmId, MAX_EXECUTED_NOTIONAL))
-                .executedNotional(addDailySum(sum.setValue(0, 0), firmId).divideRoundingUp(Messages.PRICE_SCALE));
+                .executedNotional(addDailySum(sum.setValue(0, 0), firmId).divideRoundingUp((int) Messages.PRICE_SCALE));
+    }
+
+    /** Requires the sessions' policies in the cache. */
+    public void prefetchFirms(int[] sessionIds, int sessionCount, PrefetchQueue queue) {
+        for (int index = 0; index < sessionCount; index++) {
+            int sessionId = Math.max(0, sessionIds[index]);
+            if (policies.hasFirmLimit(sessionId)) {
+                records.prefetchRecord(policies.getFirmId(sessionId), queue);
+            }
+        }
     }
 
     private boolean hasLimit(int firmId) {

@@ -1,8 +1,5 @@
 package io.holdfast.engine.matching.controls;
 
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-
 /** A reusable signed integer of 128 bits, for sums of price times quantity. */
 final class Int128 {
     private long high;
@@ -40,26 +37,25 @@ final class Int128 {
     }
 
     /** Returns at most Long.MAX_VALUE. The value must not be negative. */
-    long divideRoundingUp(long divisor) {
+    long divideRoundingUp(int divisor) {
         return divideValue(divisor - 1, divisor);
     }
 
     /** Like {@link #divideRoundingUp}. */
-    long divideRoundingDown(long divisor) {
+    long divideRoundingDown(int divisor) {
         return divideValue(0, divisor);
     }
 
-    private long divideValue(long addend, long divisor) {
-        if (high == 0 && low >= 0 && low + addend >= 0) {
-            return (low + addend) / divisor;
+    private long divideValue(long addend, int divisor) {
+        long dividendLow = low + addend;
+        long dividendHigh = high + (Long.compareUnsigned(dividendLow, low) < 0 ? 1 : 0);
+        if (dividendHigh >= divisor) {
+            return Long.MAX_VALUE;
         }
-        return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(high)
-                        .putLong(low)
-                        .array())
-                .add(BigInteger.valueOf(addend))
-                .divide(BigInteger.valueOf(divisor))
-                .min(BigInteger.valueOf(Long.MAX_VALUE))
-                .longValue();
+        // A long division with digits of 32 bits. The divisor has 31, so no partial dividend is negative.
+        long upper = dividendHigh << Integer.SIZE | dividendLow >>> Integer.SIZE;
+        long lower = (upper % divisor) << Integer.SIZE | Integer.toUnsignedLong((int) dividendLow);
+        long quotient = (upper / divisor) << Integer.SIZE | lower / divisor;
+        return quotient < 0 ? Long.MAX_VALUE : quotient;
     }
 }

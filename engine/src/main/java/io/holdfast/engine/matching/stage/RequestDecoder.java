@@ -51,6 +51,7 @@ public final class RequestDecoder {
         group.size = 0;
         group.hasHeldRequest = false;
         group.recordCount = 0;
+        group.targetOrderIdCount = 0;
         group.bookVisits.count = 0;
         group.hasFinalHashes = hasHashSeed;
         return group;
@@ -64,6 +65,9 @@ public final class RequestDecoder {
         if (request.refusal == Reason.BUSINESS_REJECTED) {
             group.addRequest(offset, request.sessionId, 0, request.clOrdIdLongHash, request.origClOrdIdHash);
             return;
+        }
+        if (request.isAmendment() && request.hasOnlyOrderId()) {
+            group.targetOrderIds[group.targetOrderIdCount++] = request.orderId;
         }
         int slot = symbols.findSlot(request.symbol);
         group.addRequest(

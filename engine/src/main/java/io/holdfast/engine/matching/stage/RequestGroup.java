@@ -27,6 +27,11 @@ public final class RequestGroup {
 
     // Written by the decode stage.
     public final BookVisits bookVisits;
+
+    /** Of the cancels and replaces without an OrigClOrdID. */
+    public final long[] targetOrderIds;
+
+    public int targetOrderIdCount;
     byte[] bytes = {};
     public int size;
     int recordCount;
@@ -54,6 +59,7 @@ public final class RequestGroup {
         clOrdIdHashes = new long[capacity];
         mayBeEvicted = new boolean[capacity];
         targetClOrdIds = new int[capacity];
+        targetOrderIds = new long[capacity];
     }
 
     public int getSize() {
@@ -98,7 +104,7 @@ public final class RequestGroup {
     }
 
     /** Returns the index that the first {@link #definitionCount} definitions gave the symbol, or 0. */
-    int getInstrumentIndex(int index) {
+    public int getInstrumentIndex(int index) {
         return fields[index * FIELD_COUNT + INSTRUMENT_INDEX];
     }
 
