@@ -5,13 +5,13 @@ import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.engine.store.ReportStore;
 import io.holdfast.platform.ResultTask;
+import io.holdfast.platform.SpinWait;
 import io.holdfast.platform.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -41,11 +41,11 @@ final class StoredHistory implements HistoryStore {
     private final Deque<Read> otherReads = new ArrayDeque<>();
     private final List<Read> failedReads = new ArrayList<>();
 
-    /** Each running task holds the read lock, and {@link #generation} changes under the write lock. */
-    private final ReadWriteLock taskLock = new ReentrantReadWriteLock();
+    /** A task counts itself before it checks {@link #generation}, so a cancellation either stops it or waits for it. */
+    private final AtomicInteger runningTaskCount = new AtomicInteger();
 
+    private final AtomicInteger generation = new AtomicInteger();
     private int slotCount;
-    private int generation;
     private int retryCount;
     private long nextRetryNs;
     private long requestReadCount;
@@ -95,11 +95,9 @@ final class StoredHistory implements HistoryStore {
 
     @Override
     public void cancelReads() {
-        taskLock.writeLock().lock();
-        try {
-            generation++;
-        } finally {
-            taskLock.writeLock().unlock();
+        generation.incrementAndGet();
+        for (int attemptCount = 0; runningTaskCount.get() > 0; attemptCount++) {
+            SpinWait.backOff(attemptCount);
         }
         retryCount = 0;
         requestReads.clear();
@@ -142,19 +140,19 @@ final class StoredHistory implements HistoryStore {
         }
 
         void startRead(Read read) {
-            int startGeneration = generation;
+            int startGeneration = generation.get();
             messages.clear();
             for (long locator : read.locators) {
                 messages.addMessage(store, locator);
             }
             worker.submit(new ResultTask<>(() -> runTask(read, startGeneration), records -> {
                 boolean isDamaged = messages.isDamaged();
-                if (startGeneration == generation && isDamaged) {
+                if (startGeneration == generation.get() && isDamaged) {
                     onReadFailed(read, messages.getDamagedLocator());
                 }
                 idleSlots.push(this);
                 startQueuedReads();
-                if (startGeneration == generation && !isDamaged) {
+                if (startGeneration == generation.get() && !isDamaged) {
                     retryCount -= read.isRetry ? 1 : 0;
                     read.onRead.accept(records);
                 }
@@ -164,13 +162,13 @@ final class StoredHistory implements HistoryStore {
         /** Blocks, as {@link #readRecords} does. */
         private byte[][] runTask(Read read, int startGeneration) {
             byte[][] records = readRecords();
-            taskLock.readLock().lock();
+            runningTaskCount.incrementAndGet();
             try {
-                if (startGeneration == generation && !messages.isDamaged()) {
+                if (startGeneration == generation.get() && !messages.isDamaged()) {
                     read.task.accept(records);
                 }
             } finally {
-                taskLock.readLock().unlock();
+                runningTaskCount.decrementAndGet();
             }
             return records;
         }
