@@ -97,6 +97,6 @@ final class ReportIndex {
 
     private static LongList selectPartition(List<LongList> partitions, long key) {
         // The high bits, because the hash maps within a partition use the low ones.
-        return partitions.get((int) (Integer.toUnsignedLong(Hashing.hash(key)) * partitions.size() >>> Integer.SIZE));
+        return partitions.get((int) ((Integer.toUnsignedLong(Hashing.hash(key)) * partitions.size()) >>> Integer.SIZE));
     }
 }

@@ -53,9 +53,9 @@ final class Int128 {
             return Long.MAX_VALUE;
         }
         // A long division with digits of 32 bits. The divisor has 31, so no partial dividend is negative.
-        long upper = dividendHigh << Integer.SIZE | dividendLow >>> Integer.SIZE;
-        long lower = (upper % divisor) << Integer.SIZE | Integer.toUnsignedLong((int) dividendLow);
-        long quotient = (upper / divisor) << Integer.SIZE | lower / divisor;
+        long upper = (dividendHigh << Integer.SIZE) | (dividendLow >>> Integer.SIZE);
+        long lower = ((upper % divisor) << Integer.SIZE) | Integer.toUnsignedLong((int) dividendLow);
+        long quotient = ((upper / divisor) << Integer.SIZE) | (lower / divisor);
         return quotient < 0 ? Long.MAX_VALUE : quotient;
     }
 }
