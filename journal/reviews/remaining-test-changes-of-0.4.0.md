@@ -18,3 +18,6 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | `BackupTest` and `ReleasedDataTest` wait for as many recovering matchers as are configured | c7dee483 | Stricter: `allMatch` also held for those that had answered so far. |
 | The checker times a response that arrived behind a gap, which a scheduled reset then discarded | "Time a response that arrived behind a gap…" | Allowed: the 2 s end at the broker's socket. Only the arrival counts, and the request's outcome is checked as before. |
 | The checker times a request that crossed a discarded ResendRequest from the repeat | "Time a request that crossed a discarded ResendRequest…" | Allowed: the venue may not process a request above a gap. It needs the connection's first ResendRequest, discarded by the broker, with a range that covers the request. It does not bound the time from the request to that ResendRequest. |
+| The checker takes a report that a gap fill has skipped at the position of its repeat | "Check a report that a gap fill has skipped…" | Allowed: an engine drops what it holds below a gap fill's end, and the interface lets reports repeat after a refused Logon. Every report is still checked once, and one without a repeat keeps its position. |
+| `TestSession` confirms what it delivers, and `ReportIndexTest` expects unconfirmed reports to stay | "Reclaim only the reports that their broker has confirmed" | Stricter: the test now requires both the reclaim and the retention. Before cluster version 5 no session is tracked, so earlier logs replay as before. |
+| No change: seed 5077000223 reported `WRONG_PENDING_NOTICE` | | No wrong answer. The cancel named a replace that was already committed as "Unknown order", and the notice agrees with its outcome. The checker stays strict. |
