@@ -142,63 +142,19 @@ public record InstrumentDefinition(
     }
 
     public InstrumentDefinition withSymbol(String newSymbol) {
-        return new InstrumentDefinition(
-                newSymbol,
-                tickSize,
-                lotSize,
-                minPrice,
-                maxPrice,
-                maxQuantity,
-                halted,
-                band,
-                identifiers,
-                tickTable,
-                delisted);
+        return copyWith(newSymbol, halted, band, identifiers);
     }
 
     public InstrumentDefinition withHalted(boolean newHalted) {
-        return new InstrumentDefinition(
-                symbol,
-                tickSize,
-                lotSize,
-                minPrice,
-                maxPrice,
-                maxQuantity,
-                newHalted,
-                band,
-                identifiers,
-                tickTable,
-                delisted);
+        return copyWith(symbol, newHalted, band, identifiers);
     }
 
     public InstrumentDefinition withBand(PriceBand newBand) {
-        return new InstrumentDefinition(
-                symbol,
-                tickSize,
-                lotSize,
-                minPrice,
-                maxPrice,
-                maxQuantity,
-                halted,
-                newBand,
-                identifiers,
-                tickTable,
-                delisted);
+        return copyWith(symbol, halted, newBand, identifiers);
     }
 
     public InstrumentDefinition withIdentifiers(InstrumentIdentifiers newIdentifiers) {
-        return new InstrumentDefinition(
-                symbol,
-                tickSize,
-                lotSize,
-                minPrice,
-                maxPrice,
-                maxQuantity,
-                halted,
-                band,
-                newIdentifiers,
-                tickTable,
-                delisted);
+        return copyWith(symbol, halted, band, newIdentifiers);
     }
 
     /** Returns the lowest cluster version that keeps every column. */
@@ -211,5 +167,21 @@ public record InstrumentDefinition(
                         || !identifiers.equals(InstrumentIdentifiers.NONE)
                 ? ClusterVersion.V5
                 : ClusterVersion.MIN_SERVED;
+    }
+
+    private InstrumentDefinition copyWith(
+            String newSymbol, boolean newHalted, PriceBand newBand, InstrumentIdentifiers newIdentifiers) {
+        return new InstrumentDefinition(
+                newSymbol,
+                tickSize,
+                lotSize,
+                minPrice,
+                maxPrice,
+                maxQuantity,
+                newHalted,
+                newBand,
+                newIdentifiers,
+                tickTable,
+                delisted);
     }
 }

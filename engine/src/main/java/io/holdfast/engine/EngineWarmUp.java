@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
+import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.ChunkAllocator;
 import io.holdfast.engine.memory.SmallPageAllocator;
 import io.holdfast.platform.Environment;
@@ -9,12 +10,15 @@ import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.ActivateVersionEncoder;
+import io.holdfast.protocol.sbe.CancelTradeEncoder;
 import io.holdfast.protocol.sbe.ClientLostEncoder;
 import io.holdfast.protocol.sbe.CloseDayEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
+import io.holdfast.protocol.sbe.EndScheduledAuctionEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
@@ -24,6 +28,7 @@ import io.holdfast.protocol.sbe.SetInstrumentPhaseEncoder;
 import io.holdfast.protocol.sbe.TickEncoder;
 import io.holdfast.protocol.sbe.UncrossAuctionsEncoder;
 import io.holdfast.protocol.sbe.VerifyChecksumEncoder;
+import java.time.DayOfWeek;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +38,7 @@ import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Runs auctions, closes some days and takes a snapshot on throwaway state, without I/O. All are rare, so their first run would spend
+ * Runs auctions, trade cancels and adjustments, closes some days and takes a snapshot on throwaway state, without I/O. All are rare, so their first run would spend
  * milliseconds of one event-loop step on loading classes, linking lambdas and interpreting.
  */
 public final class EngineWarmUp {
@@ -77,8 +82,9 @@ public final class EngineWarmUp {
         List<FileExtent> snapshot = new ArrayList<>();
         lifecycle.startSnapshot(logIndex, snapshot::addAll);
         for (int day = 0; day < DAY_COUNT; day++) {
-            runDay();
+            runDay(day);
         }
+        runScheduledAuction();
         runUntil(() -> !snapshot.isEmpty());
         lifecycle.retainSnapshot(snapshot);
         lifecycle.free();
@@ -93,24 +99,7 @@ public final class EngineWarmUp {
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .sequenceLease(1)
                 .limit());
-        applyCommand(new DefineInstrumentEncoder()
-                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
-                .tickSize(1)
-                .lotSize(1)
-                .minPrice(1)
-                .maxPrice(1_000 * Messages.PRICE_SCALE)
-                .maxQuantity(1_000)
-                .bandBasisPoints(0)
-                .referencePrice(0)
-                .isin("")
-                .currency("")
-                .mic("")
-                .cancelsOrders(Flag.FALSE)
-                .delisted(Flag.FALSE)
-                .symbol(NAME)
-                .putTickTable(new byte[0], 0, 0)
-                .reason("")
-                .limit());
+        defineInstrument(/* cancelsOrders= */ Flag.FALSE);
         applyCommand(new RegisterClientEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .clientId(CLIENT_ID)
@@ -129,6 +118,27 @@ public final class EngineWarmUp {
         }
     }
 
+    private void defineInstrument(Flag cancelsOrders) {
+        applyCommand(new DefineInstrumentEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .tickSize(1)
+                .lotSize(1)
+                .minPrice(1)
+                .maxPrice(1_000 * Messages.PRICE_SCALE)
+                .maxQuantity(1_000)
+                .bandBasisPoints(0)
+                .referencePrice(0)
+                .isin("")
+                .currency("")
+                .mic("")
+                .cancelsOrders(cancelsOrders)
+                .delisted(Flag.FALSE)
+                .symbol(NAME)
+                .putTickTable(new byte[0], 0, 0)
+                .reason("")
+                .limit());
+    }
+
     /** Every order of it trades, so the book stays empty. */
     private void runAuction() {
         setPhase(InstrumentPhase.AUCTION);
@@ -136,6 +146,46 @@ public final class EngineWarmUp {
             applyRequest(generator.encodeAuctionOrder(request, count));
         }
         setPhase(InstrumentPhase.CONTINUOUS);
+        applyUncross();
+    }
+
+    /** The log time is in the first second of a Thursday, all of which is the auction's random end. */
+    private void runScheduledAuction() {
+        int day = TradingCalendar.toDay(DayOfWeek.THURSDAY);
+        TradingCalendar calendar = new TradingCalendar(
+                List.of(new TradingCalendar.Period(day, 0, TradingCalendar.SECONDS_PER_DAY)),
+                List.of(),
+                List.of(new TradingCalendar.Auction(day, 0, 1, 1)));
+        applyCommand(LENGTH_PREFIX_SIZE + calendar.encodeCommand(entry, LENGTH_PREFIX_SIZE));
+        applyCommand(new EndScheduledAuctionEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .scheduledEndNs(TimeUnit.SECONDS.toNanos(1))
+                .limit());
+        requireState(getMatching().getAuctions().getNextEndTimeNs() == logIndex, "the scheduled auction has not ended");
+        applyUncross();
+    }
+
+    /** The last two orders of the auction have made it. */
+    private void cancelLastTrade(int dayNumber) {
+        long lastExecId = getMatching().getLastExecId();
+        applyCommand(new CancelTradeEncoder()
+                .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
+                .dayNumber(dayNumber)
+                .tradeId(getMatching().getLastTradeId())
+                .price(1)
+                .quantity(1)
+                .buySessionId(AUCTION_ORDER_COUNT - 2)
+                .buyOrderId(getMatching().getLastOrderId() - 1)
+                .buyExecId(lastExecId - 1)
+                .sellSessionId(AUCTION_ORDER_COUNT - 1)
+                .sellOrderId(getMatching().getLastOrderId())
+                .sellExecId(lastExecId)
+                .reason("")
+                .limit());
+        requireState(getMatching().getLastExecId() > lastExecId, "the trade cancel was refused");
+    }
+
+    private void applyUncross() {
         applyCommand(new UncrossAuctionsEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .limit());
@@ -150,14 +200,17 @@ public final class EngineWarmUp {
                 .limit());
     }
 
-    private void runDay() {
+    private void runDay(int dayNumber) {
         runAuction();
+        cancelLastTrade(dayNumber);
+        applyNextRequest();
+        defineInstrument(/* cancelsOrders= */ Flag.TRUE);
         for (int count = 0; count < ORDERS_PER_DAY; count++) {
             applyNextRequest();
         }
-        if (lifecycle.getState().matching.getRestingOrderCount() != ORDERS_PER_DAY) {
-            throw new IllegalStateException("a warm-up order was refused or not uncrossed before logIndex=" + logIndex);
-        }
+        requireState(
+                getMatching().getRestingOrderCount() == ORDERS_PER_DAY,
+                "an order was refused, or not uncrossed or cancelled");
         applyCommand(new ClientLostEncoder()
                 .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                 .clientId(CLIENT_ID)
@@ -173,6 +226,16 @@ public final class EngineWarmUp {
             applyCommand(new TickEncoder()
                     .wrapAndApplyHeader(entry, LENGTH_PREFIX_SIZE, header)
                     .limit());
+        }
+    }
+
+    private MatchingEngine getMatching() {
+        return lifecycle.getState().matching;
+    }
+
+    private void requireState(boolean isExpected, String problem) {
+        if (!isExpected) {
+            throw new IllegalStateException("in the warm-up, " + problem + " at logIndex=" + logIndex);
         }
     }
 

@@ -92,11 +92,15 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Changes sessions.csv, so it must precede the first start. */
     public void enableCancelOnDisconnect() {
+        enableSessionColumn("cancel_on_disconnect");
+    }
+
+    void enableSessionColumn(String column) {
         Path file = nodes.getClusterFile().sessionsPath();
         SessionsFile.writeSessions(
                 file,
                 SessionsFile.readSessions(file).stream()
-                        .map(session -> SessionsFile.replaceColumn(session, "cancel_on_disconnect", "true"))
+                        .map(session -> SessionsFile.replaceColumn(session, column, "true"))
                         .toList());
     }
 

@@ -71,6 +71,11 @@ public final class TestbedOptions {
             description = "The part of the orders that are post-only or have a MaxFloor or MinQty.")
     private double orderTermsRatio;
 
+    @Option(
+            names = "--mifid-fields",
+            description = "Send regulatory fields with those of MiFID II, and check their echo.")
+    private boolean usesMifidFields;
+
     /** The clusters of one command run one after another, and share these ports until the process ends. */
     private @Nullable PortReservation ports;
 
@@ -106,6 +111,9 @@ public final class TestbedOptions {
         if (usesControls) {
             ControlFiles.writeFiles(cluster.getNodes().getClusterFile());
         }
+        if (usesMifidFields) {
+            cluster.enableSessionColumn("mifid_fields");
+        }
         if (keepsDirectory) {
             cluster.keepDirectory();
         }
@@ -120,7 +128,7 @@ public final class TestbedOptions {
         TlsSettings tls = cluster.getNodes().getConfig().fixTls();
         return LoadOptions.builder(cluster.readVenue())
                 .setTlsContext(tls == null ? null : tls.createContext())
-                .setUsesRegulatoryFields(usesControls)
+                .setUsesRegulatoryFields(usesControls || usesMifidFields)
                 .setOrderTermsRatio(orderTermsRatio)
                 .setRules(
                         usesControls

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.holdfast.config.BrokerEntry;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.FeedEntry;
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.SessionsFile;
 import io.holdfast.control.operator.MarketClient;
 import io.holdfast.gateway.GatewayNode;
 import io.holdfast.gateway.metrics.GatewayMetrics;
@@ -32,6 +34,9 @@ final class VenueWarmUp {
     private static final int RATE = 40_000;
     /** Their first use must not discard compiled code, and they must stay too rare to be inlined. */
     private static final double ORDER_TERMS_RATIO = 0.02;
+
+    /** The first sessions send regulatory fields with those of MiFID II, as rarely. Only one of them gets the latter back. */
+    private static final int MIFID_SESSION_COUNT = 2;
 
     private static final int RESTING_ORDER_COUNT = 2_000;
     private static final double DISCONNECTS_PER_SECOND = 8;
@@ -115,6 +120,11 @@ final class VenueWarmUp {
         cluster.simulator
                 .addNode("brokers", environment -> brokers.createHeapGroup(0, environment))
                 .start();
+        BrokerFleet mifidBrokers =
+                new BrokerFleet(createMifidLoad(cluster.config), /* runId= */ 2, /* groupCount= */ 1);
+        cluster.simulator
+                .addNode("mifid-brokers", environment -> mifidBrokers.createHeapGroup(0, environment))
+                .start();
         runUntilPhase(Phase.TIMED);
         runAuctions();
         cluster.runFor(STATUS_DELAY);
@@ -122,6 +132,7 @@ final class VenueWarmUp {
             cluster.changeLeader(/* isHandover= */ count % 2 == 0);
             cluster.runFor(LOAD_DURATION.dividedBy(leaderChangeCount));
         }
+        mifidBrokers.requestStop();
         runOverload();
         cluster.pauseMatchers();
         cluster.runFor(LOAD_DURATION);
@@ -163,9 +174,33 @@ final class VenueWarmUp {
     }
 
     private static LoadOptions createLoad(ClusterConfig config) {
+        return planLoad(
+                        config,
+                        config.sessions()
+                                .subList(MIFID_SESSION_COUNT, config.sessions().size()))
+                .setRate(RATE)
+                .setOrderTermsRatio(ORDER_TERMS_RATIO)
+                .setRestingOrderCount(RESTING_ORDER_COUNT)
+                .setMisbehavior(new Misbehavior(0, 0, 0, DISCONNECTS_PER_SECOND, 0, 0, 0))
+                .build();
+    }
+
+    private static LoadOptions createMifidLoad(ClusterConfig config) {
+        List<SessionDefinition> sessions = config.sessions().stream()
+                .limit(MIFID_SESSION_COUNT)
+                .map(session -> SessionsFile.replaceColumn(session, "mifid_fields", "true"))
+                .toList();
+        return planLoad(config, sessions)
+                .setRate(RATE * ORDER_TERMS_RATIO)
+                .setUsesRegulatoryFields(true)
+                .setRestingOrderCount((int) (RESTING_ORDER_COUNT * ORDER_TERMS_RATIO))
+                .build();
+    }
+
+    private static LoadOptions.Builder planLoad(ClusterConfig config, List<SessionDefinition> sessions) {
         String host = config.gateways().getFirst().host();
         int port = config.gateways().getFirst().fixPort();
-        List<BrokerEntry> entries = config.sessions().stream()
+        List<BrokerEntry> entries = sessions.stream()
                 .map(session -> new BrokerEntry(
                         session.senderCompId(),
                         session.targetCompId(),
@@ -178,13 +213,8 @@ final class VenueWarmUp {
                         session.username(),
                         WarmUpCluster.SECRET))
                 .toList();
-        return LoadOptions.builder(VenueDescription.of(entries, config.instruments(), config.sessions()))
-                .setRate(RATE)
-                .setOrderTermsRatio(ORDER_TERMS_RATIO)
+        return LoadOptions.builder(VenueDescription.of(entries, config.instruments(), sessions))
                 .setWarmUp(Duration.ZERO)
-                .setDuration(MAX_LOAD_DURATION)
-                .setRestingOrderCount(RESTING_ORDER_COUNT)
-                .setMisbehavior(new Misbehavior(0, 0, 0, DISCONNECTS_PER_SECOND, 0, 0, 0))
-                .build();
+                .setDuration(MAX_LOAD_DURATION);
     }
 }

@@ -12,6 +12,7 @@ import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.SessionsFile;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.matcher.DataDirectories;
 import io.holdfast.matcher.MatcherNode;
@@ -45,7 +46,7 @@ final class WarmUpCluster {
 
     private static final int MATCHER_COUNT = 3;
     private static final String FEED_USERNAME = "WARMUP";
-    private static final int SESSION_COUNT = 48;
+    private static final int SESSION_COUNT = 50;
     private static final int SYMBOL_COUNT = 16;
     private static final long TICK_SIZE = Messages.PRICE_SCALE / 100;
     private static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
@@ -195,8 +196,10 @@ final class WarmUpCluster {
                 MatcherSettings.DEFAULT,
                 GatewaySettings.DEFAULT,
                 IntStream.range(0, SESSION_COUNT)
-                        .mapToObj(index ->
-                                new SessionDefinition("SESSION" + index, "VENUE", "FIRM" + index, passwordHash))
+                        .mapToObj(index -> SessionsFile.replaceColumn(
+                                new SessionDefinition("SESSION" + index, "VENUE", "FIRM" + index, passwordHash),
+                                "mifid_fields",
+                                Boolean.toString(index == 0)))
                         .toList(),
                 instruments);
         return venue.withNodes(

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 
-/** A session that enters orders into auctions, and then reads exactly one whole fill of each. Anything else is a {@link CommandException}. */
+/** A session that enters orders into auctions, and then reads exactly one whole fill or cancel of each. Anything else is a {@link CommandException}. */
 final class AuctionBroker implements AutoCloseable {
     private static final int HEARTBEAT_SECONDS = 120;
     private static final int ORDER_WINDOW = 32;
@@ -66,6 +66,10 @@ final class AuctionBroker implements AutoCloseable {
             filledIndexes.set(index);
             listener.onFill(orders.get(index), fill.getPrice(Tags.LAST_PX), fill.getLong(Tags.SECONDARY_EXEC_ID));
         }
+    }
+
+    void readCancels() {
+        orders.forEach(_ -> expectReport('4'));
     }
 
     @Override
