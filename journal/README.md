@@ -351,6 +351,7 @@ One bug each: its symptom, cause, fix and test.
 - [An empty gap fill used up the number of the next request](bugs/bug-empty-gap-fill-loses-request.md)
 - [At the storage limit, a replace could not end its order (partly open)](bugs/bug-ending-replace-at-storage-limit.md)
 - [At the storage limit, a replace to CumQty was refused behind an unanswered cancel](bugs/bug-ending-replace-behind-refused-cancel.md)
+- [An evening's `close-day` expired the next date's good-till-date orders](bugs/bug-evening-close-expires-next-date.md)
 - [Without a gateway, the export of a closed day waited silently](bugs/bug-export-waits-without-gateway.md)
 - [The failing seeds of 11ad1b87](bugs/bug-failing-seeds-of-11ad1b87.md)
 - [A failing gateway disk and a stopped gateway pass for an endless outage](bugs/bug-false-outage-without-journal-marks.md)

@@ -69,7 +69,7 @@ public record TradingDay(LocalTime closeTime, ZoneId timeZone) {
         return (int) (date.toEpochSecond(LocalTime.NOON, ZoneOffset.UTC) - TimeUnit.NANOSECONDS.toSeconds(closeNs));
     }
 
-    /** Identifies this schedule in the log. It is never 0, which stands for no schedule. */
+    /** Identifies this schedule in the log. It is never 0, which stands for no schedule. The engine reads {@code closeTime} from its low half. */
     public long getFingerprint() {
         return (long) timeZone.getId().hashCode() << Integer.SIZE | (closeTime.toSecondOfDay() + 1);
     }

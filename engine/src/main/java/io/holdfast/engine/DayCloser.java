@@ -107,7 +107,9 @@ public final class DayCloser {
     boolean closeDay(long scheduledTimeNs, long timestampNs) {
         // Of several missed closes, the first one dates the day.
         long closeTimeNs = Math.min(getNextCloseTimeNs(), scheduledTimeNs == 0 ? timestampNs : scheduledTimeNs);
-        int tradeEpochDay = getTradeEpochDay(timestampNs);
+        // An operator's close on the evening before a trading date does not end that date.
+        int tradeEpochDay =
+                getTradeEpochDay(timestampNs) - (scheduledTimeNs == 0 && precedesTradeDate(timestampNs) ? 1 : 0);
         if (scheduledTimeNs == 0) {
             startDay(timestampNs);
         } else if (scheduledTimeNs > getLastCloseTimeNs()) {
@@ -140,6 +142,15 @@ public final class DayCloser {
                 venue.setCloseAnchorNs(index, command.scheduleFingerprint() == 0 ? 0 : command.closeAnchorsNs(index));
             }
         }
+    }
+
+    /** Tells whether a local midnight lies between {@code timestampNs} and the next scheduled close. A close at 00:00 ends the earlier date. */
+    private boolean precedesTradeDate(long timestampNs) {
+        // The low half of the fingerprint is the close's local second of the day, plus 1.
+        int closeSecond = (int) getScheduleFingerprint() - 1;
+        return closeSecond > 0
+                && getNextCloseTimeNs() != NEVER
+                && getNextCloseTimeNs() - timestampNs > TimeUnit.SECONDS.toNanos(closeSecond);
     }
 
     private void startDay(long timeNs) {

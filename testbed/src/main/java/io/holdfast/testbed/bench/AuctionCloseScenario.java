@@ -19,9 +19,9 @@ import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.testbed.TemporaryCluster;
 import java.time.DayOfWeek;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -191,9 +191,8 @@ final class AuctionCloseScenario {
     /** Defines a calendar that is always open, in which it is noon now, with an auction from then on. Returns the time of its end. */
     private long scheduleEnd() {
         long startNs = System.nanoTime();
-        Instant now = Instant.now();
-        int offsetSeconds =
-                NOON_SECOND - LocalTime.ofInstant(now, ZoneOffset.UTC).toSecondOfDay();
+        LocalTime now = LocalTime.now(ZoneOffset.UTC);
+        int offsetSeconds = NOON_SECOND - now.toSecondOfDay();
         List<Integer> days =
                 Stream.of(DayOfWeek.values()).map(TradingCalendar::toDay).toList();
         TradingCalendar calendar = new TradingCalendar(
@@ -206,7 +205,7 @@ final class AuctionCloseScenario {
                                 day, NOON_SECOND, NOON_SECOND + SCHEDULED_AUCTION_SECONDS, 0))
                         .toList());
         getClient().commitCommand(Requests.encodeDefinition(calendar::encodeCommand), "the calendar");
-        return startNs + Duration.ofSeconds(SCHEDULED_AUCTION_SECONDS).toNanos() - now.getNano();
+        return startNs + Duration.ofSeconds(SCHEDULED_AUCTION_SECONDS).toNanos() - now.get(ChronoField.NANO_OF_SECOND);
     }
 
     /** Doubles the tick size of the first instrument, which cancels its orders. */
