@@ -32,8 +32,8 @@ public final class SnapshotManager {
     /** During a recovery, a snapshot is due only once the log has grown by this many thresholds. */
     private static final int RECOVERY_CYCLES = 2;
 
-    /** A member that is restarted again and again keeps the progress of a replay that has run for this long. */
-    private static final long MAX_UNSAVED_REPLAY_NS = 8_000_000_000L;
+    /** A member that is restarted again and again keeps the progress of a replay that is less than half done after this time. */
+    private static final long MAX_UNSAVED_REPLAY_NS = 9_000_000_000L;
 
     /** The log's spare segments, and those that fill between two measurements of the free space. */
     private static final int RESERVED_SEGMENT_COUNT = 5;
@@ -262,13 +262,18 @@ public final class SnapshotManager {
 
     private long getDueBytes(long snapshotIndex) {
         boolean isFirstAfterLoad = snapshotIndex == loadedIndex;
-        if (isRecovering
-                && !isSpaceLow
-                && !(isFirstAfterLoad && environment.getClock().getNanoTime() - loadStartNs >= MAX_UNSAVED_REPLAY_NS)) {
+        if (isRecovering && !isSpaceLow && !(isFirstAfterLoad && isReplayLong())) {
             return RECOVERY_CYCLES * thresholdBytes;
         }
         // Otherwise the next restart would repeat this one's replay, and add to it.
         return isFirstAfterLoad ? thresholdBytes / 2 : thresholdBytes;
+    }
+
+    private boolean isReplayLong() {
+        long appliedIndex = applier.getAppliedIndex();
+        return environment.getClock().getNanoTime() - loadStartNs >= MAX_UNSAVED_REPLAY_NS
+                && log.getBytesBetween(appliedIndex, log.getLastIndex())
+                        > log.getBytesBetween(loadedIndex, appliedIndex);
     }
 
     private void startSnapshot() {

@@ -210,25 +210,22 @@ class CatchUpTest {
     }
 
     @Test
-    void keepsProgressOfReplayThatEveryRestartInterrupts() {
-        cluster.runFor(1000 * MS);
-        cluster.getLog(follower).requestSnapshot();
-        long previousIndex = cluster.getLog(follower).getSnapshotIndex();
-        cluster.waitUntil("it has a snapshot", () -> cluster.getLog(follower).getSnapshotIndex() > previousIndex);
-        cluster.getStateMachine(follower).isStuck = true;
-        cluster.runFor(200 * MS);
-        cluster.setLoadIntervalNs(0);
+    void finishesReplayThatIsHalfDoneBeforeItTakesSnapshot() {
+        buildReplayBacklog(110 * MS);
+        long snapshotIndex = cluster.getLog(follower).getSnapshotIndex();
 
-        // Each process applies 6 entries a second, and is killed after 19 s.
+        restartWithSlowReplay(/* entriesPerSecond= */ 8, /* secondCount= */ 13);
+
+        assertThat(cluster.getLog(follower).getRole()).isEqualTo(Role.RECOVERING);
+        assertThat(cluster.getLog(follower).getSnapshotIndex()).isEqualTo(snapshotIndex);
+    }
+
+    @Test
+    void keepsProgressOfReplayThatEveryRestartInterrupts() {
+        buildReplayBacklog(200 * MS);
+
         for (int restartCount = 0; restartCount < 4; restartCount++) {
-            node.kill();
-            node.start();
-            HashStateMachine stateMachine = cluster.getStateMachine(follower);
-            stateMachine.maxAppliedIndex = cluster.getLog(follower).getSnapshotIndex();
-            for (int second = 0; second < 19; second++) {
-                stateMachine.maxAppliedIndex += 6;
-                cluster.runFor(1000 * MS);
-            }
+            restartWithSlowReplay(/* entriesPerSecond= */ 6, /* secondCount= */ 19);
         }
 
         assertThat(cluster.getLog(follower).getRole()).isEqualTo(Role.FOLLOWER);
@@ -293,5 +290,27 @@ class CatchUpTest {
             single.runFor(10 * MS);
         }
         return log.getSnapshotIndex();
+    }
+
+    /** Leaves the follower with the entries of {@code loadDurationNs} after its snapshot, and stops the load. */
+    private void buildReplayBacklog(long loadDurationNs) {
+        cluster.runFor(1000 * MS);
+        cluster.getLog(follower).requestSnapshot();
+        long previousIndex = cluster.getLog(follower).getSnapshotIndex();
+        cluster.waitUntil("it has a snapshot", () -> cluster.getLog(follower).getSnapshotIndex() > previousIndex);
+        cluster.getStateMachine(follower).isStuck = true;
+        cluster.runFor(loadDurationNs);
+        cluster.setLoadIntervalNs(0);
+    }
+
+    private void restartWithSlowReplay(int entriesPerSecond, int secondCount) {
+        node.kill();
+        node.start();
+        HashStateMachine stateMachine = cluster.getStateMachine(follower);
+        stateMachine.maxAppliedIndex = cluster.getLog(follower).getSnapshotIndex();
+        for (int second = 0; second < secondCount; second++) {
+            stateMachine.maxAppliedIndex += entriesPerSecond;
+            cluster.runFor(1000 * MS);
+        }
     }
 }
