@@ -4,6 +4,7 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.store.SegmentFormat;
+import io.holdfast.engine.store.StoreConfig;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
@@ -59,6 +60,33 @@ class SegmentCompressionTest {
         assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX))
                 .hasSizeGreaterThan(ORDER_COUNT * 100 / SEGMENT_SIZE);
         assertThat(session.readStoredReports()).hasSize(ORDER_COUNT).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void compressesASegmentThatIsInMemoryWithoutReadingItsFile() {
+        EngineConfig base = EngineConfig.forSimulation();
+        StoreConfig store = new StoreConfig(
+                SEGMENT_SIZE,
+                /* tailSize= */ 32 * SEGMENT_SIZE,
+                base.store().maxUnwrittenSize(),
+                base.store().writeSize());
+        EngineFixture largeTail = new EngineFixture(
+                1, new EngineConfig(base.allocatorFactory(), store, base.snapshot(), 32, 8, false), ClusterVersion.V4);
+        TestSession sender = largeTail.addSession("F");
+        sender.logOn(PRIMARY);
+        sender.sendOrders(300);
+        FileExtent segment = largeTail.takeSnapshot().get(1);
+        largeTail.corruptFirstRecord(segment);
+
+        largeTail.applyCommands(TestMessages.encodeActivation(ClusterVersion.V5));
+        largeTail.finishCompression();
+
+        List<FileExtent> snapshot = largeTail.takeSnapshot();
+        assertThat(snapshot).doesNotContain(segment);
+        assertThat(largeTail.engine.getStorageCounters().reports().getDamagedCount())
+                .isZero();
+        assertThat(largeTail.restoreAndScrub(snapshot)).isTrue();
+        assertThat(sender.readStoredReports()).hasSize(300).isEqualTo(sender.getReports());
     }
 
     @Test

@@ -392,6 +392,15 @@ public final class ReportStore {
         return files.getPath(position / config.segmentSize()) + " at segment offset " + position % config.segmentSize();
     }
 
+    /** Fills {@code target} with written bytes from {@code position} on, or returns false if they have left the memory. */
+    boolean tryCopyFromMemory(long position, UnsafeBuffer target) {
+        if (position < Math.max(tail.getStartPosition(), restoredPosition)) {
+            return false;
+        }
+        tail.getBytes(position, target, 0, target.capacity());
+        return true;
+    }
+
     /** Returns the bytes between two positions, with zeros for those that are not in memory. */
     byte[] copyTail(long startPosition, long endPosition) {
         flushChecksums();

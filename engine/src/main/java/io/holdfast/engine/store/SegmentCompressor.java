@@ -9,6 +9,7 @@ import io.holdfast.platform.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +22,11 @@ public final class SegmentCompressor {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCompressor.class);
     private static final String TEMPORARY_PATH = SegmentFormat.DIRECTORY + "/compression.tmp";
 
-    /** Of the steps, which read each segment and then its new file. It is multiplied by the number of waiting segments. */
-    private static final long BYTES_PER_SECOND = 128 << 20;
+    /**
+     * Of the steps, which read each segment and then its new file. It is multiplied by the number of waiting segments. All
+     * matchers compress a segment at the same time, so a higher rate takes their host's cores in bursts.
+     */
+    private static final long BYTES_PER_SECOND = 64 << 20;
 
     private static final long RETRY_DELAY_NS = 1_000_000_000;
     private static final int MAX_SLICES_PER_STEP = 8;
@@ -38,6 +42,10 @@ public final class SegmentCompressor {
     private final Runnable requestSnapshot;
     private final IoPacer pacer;
     private final int stepSize;
+
+    /** The event loop fills it between two tasks. */
+    private final UnsafeBuffer stepBytes;
+
     private @Nullable ReportStore store;
     private @Nullable Compression compression;
     private boolean isTaskRunning;
@@ -72,6 +80,7 @@ public final class SegmentCompressor {
         pacer = new IoPacer(environment, BYTES_PER_SECOND);
         stepSize =
                 config.writeSize() * Math.clamp(config.segmentSize() / config.writeSize() / 2, 1, MAX_SLICES_PER_STEP);
+        stepBytes = new UnsafeBuffer(new byte[stepSize]);
         scanner = new SegmentScanner(disk, config);
         writer = new CompressedSegmentWriter(disk, config);
         slice = new byte[config.writeSize()];
@@ -98,8 +107,8 @@ public final class SegmentCompressor {
             compression = findCompression(store, nowNs);
         }
         if (compression != null) {
-            pacer.onTransferred(stepSize / (store.countCompressibleSegments() - compression.segmentIndex), nowNs);
-            compression.startNs = nowNs;
+            long byteCount = compression.prepareStep(nowNs);
+            pacer.onTransferred(byteCount / (store.countCompressibleSegments() - compression.segmentIndex), nowNs);
             isTaskRunning = true;
             worker.submit(compression);
         }
@@ -153,7 +162,7 @@ public final class SegmentCompressor {
         }
     }
 
-    /** The steps for one segment: they verify and compress it, read the new file back, and give that its path. */
+    /** The steps for one segment: they compress it, read the new file back, and give that its path. */
     private final class Compression implements Worker.Task {
         private final ReportStore owner;
         private final long segmentIndex;
@@ -162,6 +171,7 @@ public final class SegmentCompressor {
         private long compressedSize;
         private long verifiedSize;
         private long fileLength;
+        private boolean isStepInMemory;
         private boolean isSourceDamaged;
         private @Nullable UncheckedIOException failure;
 
@@ -169,6 +179,16 @@ public final class SegmentCompressor {
             this.owner = owner;
             this.segmentIndex = segmentIndex;
             source = new FileExtent(SegmentFormat.getPath(segmentIndex), config.segmentSize());
+        }
+
+        /** Runs on the event loop, and returns the number of bytes that the next step reads. */
+        long prepareStep(long nowNs) {
+            startNs = nowNs;
+            if (compressedSize == config.segmentSize()) {
+                return fileLength * stepSize / config.segmentSize();
+            }
+            isStepInMemory = owner.tryCopyFromMemory(segmentIndex * config.segmentSize() + compressedSize, stepBytes);
+            return stepSize;
         }
 
         /** A failure stops no node, because the uncompressed file is still there. */
@@ -226,14 +246,15 @@ public final class SegmentCompressor {
                 }
                 output = writer.startFile(TEMPORARY_PATH, segmentIndex);
             }
-            for (long endOffset = compressedSize + stepSize;
-                    compressedSize < endOffset;
-                    compressedSize += slice.length) {
-                if (!scanner.readSlice(source, compressedSize, slice)) {
+            for (int offset = 0; offset < stepSize; offset += slice.length) {
+                if (isStepInMemory) {
+                    stepBytes.getBytes(offset, slice);
+                } else if (!scanner.readSlice(source, compressedSize, slice)) {
                     isSourceDamaged = true;
                     return;
                 }
                 output.appendSlice(slice);
+                compressedSize += slice.length;
             }
             if (compressedSize == config.segmentSize()) {
                 fileLength = output.finishFile(0);
