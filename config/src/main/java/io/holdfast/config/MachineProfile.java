@@ -22,7 +22,7 @@ public record MachineProfile(int coreCount, int nodesPerHost) {
     private static final Duration DEDICATED_SPIN_TIME = Duration.ofMillis(1);
 
     /** A lower one causes elections without a fault. See journal/decisions/failure-detector.md. */
-    private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(8);
+    private static final Duration DEDICATED_FAILURE_TIMEOUT = Duration.ofMillis(5);
 
     private static final Duration SHARED_FAILURE_TIMEOUT_PER_NODE = Duration.ofMillis(40);
     private static final Duration MAX_SHARED_FAILURE_TIMEOUT = Duration.ofMillis(250);

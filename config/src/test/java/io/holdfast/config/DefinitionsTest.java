@@ -99,8 +99,8 @@ class DefinitionsTest {
 
     @Test
     void spinsAndUsesShortestTimeoutOnlyWithCoresToSpare() {
-        assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(8);
-        assertThat(new MachineProfile(8, 1).getMinFailureTimeout()).hasMillis(8);
+        assertThat(new MachineProfile(32, 17).getMinFailureTimeout()).hasMillis(5);
+        assertThat(new MachineProfile(8, 1).getMinFailureTimeout()).hasMillis(5);
         assertThat(new MachineProfile(4, 1).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
         assertThat(new MachineProfile(32, 17).getSpinTime(NodeId.Kind.GATEWAY)).isPositive();
         assertThat(new MachineProfile(28, 17).getSpinTime(NodeId.Kind.GATEWAY)).isZero();

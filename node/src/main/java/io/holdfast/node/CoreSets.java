@@ -5,10 +5,16 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Three disjoint sets of cores: for the event loops, for the log writers, and for all other threads. Every node of a host
+ * Disjoint sets of cores: for the event loops, for the log writers, and for all other threads. Every node of a host
  * computes the same sets, and the kernel places the threads within each.
+ *
+ * @param gatewayCores empty, unless the gateways' loops have given up cores to the background threads and share these
  */
-record CoreSets(List<Integer> backgroundCores, List<Integer> loopCores, List<Integer> logWriterCores) {
+record CoreSets(
+        List<Integer> backgroundCores,
+        List<Integer> gatewayCores,
+        List<Integer> loopCores,
+        List<Integer> logWriterCores) {
     /** The names that Linux shows. A node's main thread keeps that of the launcher. */
     private static final Pattern LOOP_THREAD_NAME = Pattern.compile("java|consensus|gateway-io|engine-stage.*");
 
@@ -21,6 +27,9 @@ record CoreSets(List<Integer> backgroundCores, List<Integer> loopCores, List<Int
     private static final int LOG_WRITERS_PER_CORE = 3;
     private static final int MIN_BACKGROUND_CORE_COUNT = 2;
 
+    /** With one core for three gateways given up, they queued for 10 ms in each burst. */
+    private static final int GATEWAYS_PER_RELEASED_CORE = 6;
+
     /** Returns nothing unless every loop gets a core, with one to spare. */
     static Optional<CoreSets> divideCores(List<Integer> cores, int matcherCount, int gatewayCount) {
         int loopCount = gatewayCount + matcherCount + Math.min(matcherCount, UNSHARED_MATCHER_COUNT) * CHILD_LOOP_COUNT;
@@ -29,12 +38,29 @@ record CoreSets(List<Integer> backgroundCores, List<Integer> loopCores, List<Int
         if (spareCount <= MIN_BACKGROUND_CORE_COUNT) {
             return Optional.empty();
         }
-        int loopStart = Math.max(MIN_BACKGROUND_CORE_COUNT, spareCount * 2 / 5);
+        int backgroundCount = Math.max(MIN_BACKGROUND_CORE_COUNT, spareCount * 2 / 5);
+        // A matcher's snapshots, compression and compilations take about one core.
+        int releasedCount = Math.clamp(matcherCount - backgroundCount, 0, gatewayCount / GATEWAYS_PER_RELEASED_CORE);
+        int gatewayStart = backgroundCount + releasedCount;
+        int loopStart = releasedCount == 0 ? gatewayStart : backgroundCount + gatewayCount;
         int writerStart = cores.size() - writerCount;
         return Optional.of(new CoreSets(
-                cores.subList(0, loopStart),
+                cores.subList(0, gatewayStart),
+                cores.subList(gatewayStart, loopStart),
                 cores.subList(loopStart, writerStart),
                 cores.subList(writerStart, cores.size())));
+    }
+
+    /** Tells whether the gateways have fewer cores than loops, and so must not spin. */
+    boolean areGatewayCoresShared() {
+        return !gatewayCores.isEmpty();
+    }
+
+    /** Returns the sets in which a gateway's threads are placed. */
+    CoreSets forGateway() {
+        return areGatewayCoresShared()
+                ? new CoreSets(backgroundCores, gatewayCores, gatewayCores, logWriterCores)
+                : this;
     }
 
     List<Integer> selectCores(String threadName) {

@@ -147,17 +147,20 @@ final class NodeRunner {
                 : config.gateways().get(nodeId.index()).host();
         Metrics.Gauge gauge =
                 node.metrics().addGauge("cpu_contended", "1 while threads of this host often wait for a core.");
-        ThreadPlacement.startPlacing(
-                config,
-                host,
-                // On the background cores, the compiler would keep a replay slower than the load.
+        ThreadPlacement placement = new ThreadPlacement(config, host, !isMatcher);
+        boolean areGatewayCoresShared = placement.areGatewayCoresShared();
+        placement.startPlacing(
+                // Unless the gateways have added background cores, the compiler would keep a replay slower than the
+                // load.
                 () -> node.isPlacementDeferred().getAsBoolean()
-                        || (isMatcher && node.metrics().getNodeState() == NodeState.RECOVERING),
+                        || (isMatcher
+                                && !areGatewayCoresShared
+                                && node.metrics().getNodeState() == NodeState.RECOVERING),
                 state -> loop.execute(() -> {
                     boolean isContended = state == PlacementPolicy.State.CONTENDED;
                     gauge.setValue(isContended ? 1 : 0);
                     if (!isMatcher) {
-                        loop.setSpinEnabled(!isContended);
+                        loop.setSpinEnabled(!isContended && !areGatewayCoresShared);
                     }
                 }));
     }

@@ -9,6 +9,10 @@ final class PlacementPolicy {
 
     private static final double MAX_RUN_QUEUE_SHARE = 0.1;
 
+    // A loop that shares its cores does not spin, and waits for the other loops.
+    private static final double MIN_SHARING_BUSY_SHARE = 0.15;
+    private static final double MAX_SHARING_RUN_QUEUE_SHARE = 0.4;
+
     /** A spinning loop may keep its core while the log writers wait for theirs. */
     private static final double MAX_RUNNABLE_THREADS_PER_CORE = 1.1;
 
@@ -32,10 +36,17 @@ final class PlacementPolicy {
         CONTENDED
     }
 
+    private final double minBusyShare;
+    private final double maxRunQueueShare;
     private int remainingDedicatedCount;
     private int delayedSampleCount;
     private int remainingBackoffCount;
     private int nextBackoffCount = MIN_BACKOFF_SAMPLE_COUNT;
+
+    PlacementPolicy(boolean sharesCores) {
+        minBusyShare = sharesCores ? MIN_SHARING_BUSY_SHARE : MIN_BUSY_SHARE;
+        maxRunQueueShare = sharesCores ? MAX_SHARING_RUN_QUEUE_SHARE : MAX_RUN_QUEUE_SHARE;
+    }
 
     /** Takes the loop thread's time on a core and in a run queue since the previous sample, and the host's load. */
     State addSample(long runningNs, long runQueueNs, double runnableThreadsPerCore, double idleCores) {
@@ -43,9 +54,9 @@ final class PlacementPolicy {
             remainingBackoffCount--;
             return State.CONTENDED;
         }
-        boolean isBusy = runningNs + runQueueNs > MIN_BUSY_SHARE * SAMPLE_INTERVAL_NS;
+        boolean isBusy = runningNs + runQueueNs > minBusyShare * SAMPLE_INTERVAL_NS;
         boolean isDelayed = isBusy
-                && (runQueueNs > MAX_RUN_QUEUE_SHARE * SAMPLE_INTERVAL_NS
+                && (runQueueNs > maxRunQueueShare * SAMPLE_INTERVAL_NS
                         || (runnableThreadsPerCore > MAX_RUNNABLE_THREADS_PER_CORE
                                 && idleCores < MAX_CONTENDED_IDLE_CORES));
         delayedSampleCount = Math.max(0, delayedSampleCount + (isDelayed ? 1 : -1));

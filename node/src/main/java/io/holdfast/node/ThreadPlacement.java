@@ -31,25 +31,33 @@ public final class ThreadPlacement {
     private static final File THREAD_DIRECTORY = new File("/proc/self/task");
     private static final long NANOS_PER_TICK = 10_000_000;
 
-    private final Path statisticsFile;
-    private final Consumer<State> listener;
+    private final List<Integer> allCores = CpuAffinity.getCores(0);
+    private final int gatewayCount;
+    private final Optional<CoreSets> coreSets;
+    private final boolean isGateway;
     private List<String> placedThreadIds = List.of();
 
-    private ThreadPlacement(Consumer<State> listener) throws IOException {
-        this.listener = listener;
-        statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
+    ThreadPlacement(ClusterConfig config, String host, boolean isGateway) {
+        this.isGateway = isGateway;
+        int matcherCount = countNodes(config.matchers().stream().map(MatcherConfig::host), host);
+        gatewayCount = countNodes(config.gateways().stream().map(GatewayConfig::host), host);
+        coreSets = CoreSets.divideCores(allCores, matcherCount, gatewayCount)
+                .map(sets -> isGateway ? sets.forGateway() : sets);
+    }
+
+    /** Tells whether the host's gateways have given up cores to the background threads, and so must not spin. */
+    boolean areGatewayCoresShared() {
+        return coreSets.filter(CoreSets::areGatewayCoresShared).isPresent();
     }
 
     /** Call it on the thread of the node's main event loop. {@code listener} gets each new state on another thread. */
-    static void startPlacing(ClusterConfig config, String host, BooleanSupplier isDeferred, Consumer<State> listener) {
-        int matcherCount = countNodes(config.matchers().stream().map(MatcherConfig::host), host);
-        int gatewayCount = countNodes(config.gateways().stream().map(GatewayConfig::host), host);
+    void startPlacing(BooleanSupplier isDeferred, Consumer<State> listener) {
         try {
-            ThreadPlacement placement = new ThreadPlacement(listener);
+            Path statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
             Thread.ofPlatform()
                     .name("thread-placement")
                     .daemon()
-                    .start(() -> placement.placeForEver(matcherCount, gatewayCount, isDeferred));
+                    .start(() -> placeForEver(statisticsFile, isDeferred, listener));
         } catch (IOException e) {
             logFailure(e);
         }
@@ -85,15 +93,13 @@ public final class ThreadPlacement {
         LOG.info("threads get no cores of their own, because {} is unreadable", cause.getMessage());
     }
 
-    private void placeForEver(int matcherCount, int gatewayCount, BooleanSupplier isDeferred) {
-        List<Integer> allCores = CpuAffinity.getCores(0);
-        Optional<CoreSets> coreSets = CoreSets.divideCores(allCores, matcherCount, gatewayCount);
-        PlacementPolicy policy = new PlacementPolicy();
+    private void placeForEver(Path statisticsFile, BooleanSupplier isDeferred, Consumer<State> listener) {
+        PlacementPolicy policy = new PlacementPolicy(isGateway && areGatewayCoresShared());
         State state = State.IDLE;
         try {
-            for (long[] previousNs = readStatisticsNs(); ; ) {
+            for (long[] previousNs = readStatisticsNs(statisticsFile); ; ) {
                 Polling.sleepFor(Duration.ofNanos(PlacementPolicy.SAMPLE_INTERVAL_NS));
-                long[] totalsNs = readStatisticsNs();
+                long[] totalsNs = readStatisticsNs(statisticsFile);
                 // One gateway alone would free too little by giving up its core.
                 double load = gatewayCount > 1 ? (double) countRunnableThreads() / Math.max(1, allCores.size()) : 0;
                 double idleCores = (double) (totalsNs[2] - previousNs[2]) / PlacementPolicy.SAMPLE_INTERVAL_NS;
@@ -121,7 +127,7 @@ public final class ThreadPlacement {
     }
 
     /** Returns the loop thread's total time on a core and in a run queue, and the total idle time of the host's cores. */
-    private long[] readStatisticsNs() throws IOException {
+    private static long[] readStatisticsNs(Path statisticsFile) throws IOException {
         String[] threadTimesNs = Files.readString(statisticsFile).split(" ", -1);
         try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
             // The fields are: cpu, user, nice, system, idle, iowait.

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ThreadPlacementTest {
-    private final PlacementPolicy policy = new PlacementPolicy();
+    private PlacementPolicy policy = new PlacementPolicy(/* sharesCores= */ false);
     private double runnableThreadsPerCore = 0.9;
     private double idleCores;
 
@@ -28,8 +28,36 @@ class ThreadPlacementTest {
     @Test
     void dividesNoCoresUnlessEveryLoopGetsOne() {
         assertThat(CoreSets.divideCores(listCores(25), 5, 12)).isEmpty();
-        assertThat(CoreSets.divideCores(listCores(26), 5, 12).orElseThrow().loopCores())
-                .hasSize(22);
+        assertThat(CoreSets.divideCores(listCores(26), 5, 12)).isPresent();
+    }
+
+    @Test
+    void takesCoresFromTheGatewaysUntilEachMatcherHasABackgroundCore() {
+        List<Integer> cores = listCores(32);
+        CoreSets sets = CoreSets.divideCores(cores, 5, 12).orElseThrow();
+
+        assertThat(sets.areGatewayCoresShared()).isTrue();
+        assertThat(sets.selectCores("snapshot")).isEqualTo(cores.subList(0, 5));
+        assertThat(sets.forGateway().selectCores("journal")).isEqualTo(cores.subList(0, 5));
+        assertThat(sets.forGateway().selectCores("java")).isEqualTo(cores.subList(5, 15));
+        assertThat(sets.selectCores("java")).isEqualTo(cores.subList(15, 30));
+    }
+
+    @Test
+    void leavesEachGatewayACoreOnALargerHost() {
+        CoreSets sets = CoreSets.divideCores(listCores(36), 5, 12).orElseThrow();
+
+        assertThat(sets.areGatewayCoresShared()).isFalse();
+        assertThat(sets.forGateway().selectCores("java")).hasSize(29);
+    }
+
+    @Test
+    void expectsALoopThatSharesItsCoresToSleepAndToQueue() {
+        policy = new PlacementPolicy(/* sharesCores= */ true);
+
+        assertThat(addSamples(40, 0.05, 0)).containsOnly(State.IDLE);
+        assertThat(addSamples(40, 0.2, 0.2)).containsOnly(State.DEDICATED);
+        assertThat(addSamples(9, 0.5, 0.5)).endsWith(State.DEDICATED, State.CONTENDED);
     }
 
     @Test
