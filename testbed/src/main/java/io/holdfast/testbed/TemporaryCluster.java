@@ -11,6 +11,7 @@ import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.loadgen.options.VenueDescription;
 import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.warmup.WarmUpThread;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.NodeId;
 import java.io.IOException;
@@ -119,6 +120,14 @@ public final class TemporaryCluster implements AutoCloseable {
             nodes.startAll();
         }
         nodes.waitUntilReady(RECOVERY_TIMEOUT);
+    }
+
+    /** Under load, the warm-up of a new cluster's matchers would last into a measurement. */
+    public void waitForMatcherWarmUps() {
+        Polling.waitUntil(
+                () -> listMatchers().stream()
+                        .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(nodes.getConfig(), readLog(matcher))),
+                RECOVERY_TIMEOUT);
     }
 
     /** Starts the matchers alone, and does not wait. */

@@ -45,6 +45,7 @@ final class LeaderFaultScenarios {
                 .mapToObj(index -> selectedKinds.get(index % selectedKinds.size()))
                 .toList();
         LeaderFaultScenarios scenario = new LeaderFaultScenarios(bench);
+        scenario.cluster.waitForMatcherWarmUps();
         Runnable repair = kinds.contains(LeaderFault.DISTANT_LEADER) ? scenario.makeFollowerDistant() : () -> {};
         scenario.measureFaults(
                 figures,

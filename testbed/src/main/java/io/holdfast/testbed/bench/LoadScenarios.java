@@ -161,6 +161,7 @@ final class LoadScenarios {
     }
 
     private static Measurement measureSteadyLoad(Bench bench, Figures figures, LoadOptions.Builder plan) {
+        bench.getCluster().waitForMatcherWarmUps();
         HopTimes hopTimes = new HopTimes(
                 bench.getCluster(), bench.getCluster().getNodes().getConfig().listNodes());
         // The first reading loads the classes of a node's HTTP server, which must not happen in the timed phase.

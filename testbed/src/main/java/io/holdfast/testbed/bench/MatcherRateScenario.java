@@ -4,7 +4,6 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.node.local.LocalCluster;
-import io.holdfast.node.warmup.WarmUpThread;
 import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.TemporaryCluster;
 import io.holdfast.testbed.driver.MatcherLoad;
@@ -39,11 +38,7 @@ final class MatcherRateScenario {
     static MatcherLoad startLoad(TemporaryCluster cluster, BenchOptions options) {
         LocalCluster nodes = cluster.getNodes();
         ClusterConfig config = nodes.getClusterFile().readDefinitions();
-        // Under load the warm-up would last into the trials.
-        Polling.waitUntil(
-                () -> cluster.listMatchers().stream()
-                        .noneMatch(matcher -> WarmUpThread.isMatcherWarmingUp(config, cluster.readLog(matcher))),
-                TemporaryCluster.RECOVERY_TIMEOUT);
+        cluster.waitForMatcherWarmUps();
         return new MatcherLoad(
                 config,
                 nodes::getDataDirectory,
