@@ -2,6 +2,7 @@ package io.holdfast.testbed.bench;
 
 import io.holdfast.config.file.SitePlan;
 import io.holdfast.control.CommandException;
+import io.holdfast.control.Polling;
 import io.holdfast.loadgen.LoadRun;
 import io.holdfast.loadgen.broker.Phase;
 import io.holdfast.loadgen.check.Counter;
@@ -11,6 +12,7 @@ import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.loadgen.report.ResultFormatter;
 import io.holdfast.node.CpuAffinity;
 import io.holdfast.node.ThreadPlacement;
+import io.holdfast.node.local.LocalCluster;
 import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.ActiveLoad;
 import io.holdfast.testbed.TemporaryCluster;
@@ -74,21 +76,43 @@ final class Bench implements AutoCloseable {
         return cluster;
     }
 
-    /** Replaces the cluster by a new one whose matchers share {@code coreCount} cores, and whose gateways have the others. */
-    void startConfinedCluster(int coreCount) {
-        List<Integer> cores = CpuAffinity.getCores(0);
-        if (coreCount >= cores.size()) {
-            throw new CommandException("--matcher-cores is " + coreCount + "; expected less than " + cores.size());
+    /** Replaces the cluster by a new one whose matchers share {@code --matcher-cores}, and whose gateways have the others. */
+    void startConfinedCluster() {
+        int coreCount = CpuAffinity.getCores(0).size();
+        if (options.matcherCoreCount >= coreCount) {
+            throw new CommandException(
+                    "--matcher-cores is " + options.matcherCoreCount + "; expected less than " + coreCount);
         }
         removeCluster();
-        TemporaryCluster newCluster = createCluster(0);
-        cluster = newCluster;
-        CpuAffinity.runOnCores(cores.subList(0, coreCount), newCluster::startMatchers);
-        CpuAffinity.runOnCores(cores.subList(coreCount, cores.size()), () -> startCluster(newCluster));
+        cluster = createCluster(0);
+        confineMatchers(cluster, () -> startCluster(getCluster()));
+    }
+
+    /** Starts the stopped matchers of a confined cluster, and waits until all have caught up. */
+    void restartConfinedMatchers() {
+        TemporaryCluster current = getCluster();
+        confineMatchers(current, current::startAll);
+        current.listMatchers().forEach(current::waitUntilCaughtUp);
+    }
+
+    /** Starts the matchers on their cores, and runs {@code startOtherNodes} on the other cores. */
+    private void confineMatchers(TemporaryCluster confined, Runnable startOtherNodes) {
+        List<Integer> cores = CpuAffinity.getCores(0);
+        List<Integer> otherCores = cores.subList(options.matcherCoreCount, cores.size());
+        CpuAffinity.runOnCores(cores.subList(0, options.matcherCoreCount), confined::startMatchers);
+        CpuAffinity.runOnCores(otherCores, startOtherNodes);
         // A confined node skips its warm-up, and its compilations would take most of the cores for a minute.
-        for (NodeId matcher : newCluster.listMatchers()) {
-            ThreadPlacement.placeCompilerThreads(
-                    newCluster.getProcess(matcher), cores.subList(coreCount, cores.size()));
+        for (NodeId matcher : confined.listMatchers()) {
+            ThreadPlacement.placeCompilerThreads(confined.getProcess(matcher), otherCores);
+        }
+    }
+
+    /** Waits for half of {@code duration}, and then kills the leader if {@code --kill-leader} is set. */
+    void killLeaderMidway(Duration duration) {
+        Polling.sleepFor(duration.dividedBy(2));
+        if (options.killsLeader) {
+            LocalCluster nodes = getCluster().getNodes();
+            nodes.killNode(nodes.getClient().findLeader());
         }
     }
 

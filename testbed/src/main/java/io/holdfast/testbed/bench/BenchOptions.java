@@ -113,7 +113,7 @@ final class BenchOptions {
     @Option(names = "--flood-sessions", paramLabel = "N", description = "Sessions of the flooding firm that send.")
     int floodSessionCount = 1;
 
-    @Option(names = "--kill-leader", description = "Kill the leader in the middle of each flood.")
+    @Option(names = "--kill-leader", description = "Kill the leader in the middle of each flood or overload.")
     boolean killsLeader;
 
     @Option(names = "--memory-budget", paramLabel = "MIB", description = "Sets [storage] memory_budget_mib.")

@@ -11,7 +11,6 @@ import io.holdfast.loadgen.options.LoadOptions;
 import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.loadgen.report.LatencySummary;
 import io.holdfast.loadgen.report.LatencyWindow;
-import io.holdfast.node.local.LocalCluster;
 import io.holdfast.testbed.TemporaryCluster;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +58,7 @@ final class FloodScenarios {
         LoadOptions.Builder plan = bench.planLoad(bench.options.floodTime)
                 .setTraffic(new TrafficShape(TrafficShape.DEFAULT.burstFactor(), BUSY_SHARE, 0));
         Measurement measurement = bench.measureLoad(figures, plan, steps -> {
-            killLeaderMidway(bench);
+            bench.killLeaderMidway(bench.options.floodTime);
             steps.waitUntilLoadEnds();
             steps.addAnalysis((recording, check) -> {
                 LatencyWindow window = LatencyWindow.ofTimedPhase(recording);
@@ -73,15 +72,6 @@ final class FloodScenarios {
         });
         restartMatchers(bench);
         addClusterFigures(bench, measurement, figures);
-    }
-
-    /** Waits for half of the flood's time, and then kills the leader if the options ask for that. */
-    private static void killLeaderMidway(Bench bench) {
-        Polling.sleepFor(bench.options.floodTime.dividedBy(2));
-        if (bench.options.killsLeader) {
-            LocalCluster nodes = bench.getCluster().getNodes();
-            nodes.killNode(nodes.getClient().findLeader());
-        }
     }
 
     private static void restartMatchers(Bench bench) {
@@ -100,7 +90,7 @@ final class FloodScenarios {
     private static void driveFlood(Bench bench, Figures figures, Flood flood, ActiveFlood active) {
         Duration halfDuration = bench.options.floodTime.dividedBy(2);
         active.firm.startFlood();
-        killLeaderMidway(bench);
+        bench.killLeaderMidway(bench.options.floodTime);
         if (flood == Flood.MASS_STATUS) {
             long startNs = System.nanoTime();
             active.identities.forEach(identity ->

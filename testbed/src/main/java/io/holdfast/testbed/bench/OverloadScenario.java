@@ -22,6 +22,7 @@ final class OverloadScenario {
     private static final double USUAL_SHARE = 0.6;
 
     private static final int LIGHT_FIRM_COUNT = 5;
+    private static final long SECOND_NS = 1_000_000_000L;
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(4);
     private static final Target MAX_WAIT_MS = Target.atMost(2000);
     private static final Target MAX_P99_MS = Target.atMost(250);
@@ -38,7 +39,7 @@ final class OverloadScenario {
 
     /** Starts the confined cluster. Returns nothing, and invalidates {@code figures}, if it holds no rate. */
     static OptionalLong findCapacity(Bench bench, Figures figures) {
-        bench.startConfinedCluster(bench.options.matcherCoreCount);
+        bench.startConfinedCluster();
         long capacity = bench.options.capacity > 0
                 ? bench.options.capacity
                 : CapacitySearch.findCapacity(bench, figures.createGroup("search"), planLoad(bench));
@@ -65,18 +66,46 @@ final class OverloadScenario {
                     run.setRate(USUAL_SHARE * capacity);
                     Polling.sleepFor(bench.options.warmUp);
                     run.setRate(rate);
-                    LatencyWindow window = steps.timeWindow(() -> Polling.sleepFor(bench.options.duration));
+                    LatencyWindow window = steps.timeWindow(() -> {
+                        bench.killLeaderMidway(bench.options.duration);
+                        Polling.sleepFor(bench.options.duration.dividedBy(2));
+                    });
                     run.setRate(USUAL_SHARE * capacity);
                     Polling.sleepFor(RECOVERY_TIME);
-                    steps.addAnalysis(
-                            (recording, _) -> addFigures(figures, overload, capacity, window, recording.sessions()));
+                    steps.addAnalysis((recording, _) -> {
+                        addFigures(figures, overload, capacity, window, recording.sessions());
+                        bench.saveFile(figures, "seconds.csv", () -> formatSeconds(window, recording.sessions()));
+                    });
                 });
+        if (bench.options.killsLeader) {
+            bench.restartConfinedMatchers();
+        }
         LoadResult result = measurement.result();
         Bench.checkCounters(figures, result, List.of(Counter.LOGOUTS, Counter.DISCONNECTS));
         figures.addDiagnostic("late_first_responses", (double)
                 result.check().violationCounts().getOrDefault(ViolationKind.RESPONSE_TIMEOUT, 0L));
         figures.addDiagnostic("notices", (double) result.check().getCount(Counter.PENDING_NOTICES));
         figures.addDiagnostic("elections", measurement.failovers().elections().size());
+    }
+
+    /** Returns a CSV row for each second of {@code window}, by the requests' intended send time. */
+    private static String formatSeconds(LatencyWindow window, List<SessionHistory> sessions) {
+        List<SessionHistory> lightSessions = OverloadSummary.selectLightFirms(sessions, LIGHT_FIRM_COUNT);
+        StringBuilder text = new StringBuilder("accepted,refused,cancels,cancel_p99_ms,light_refused,light_p99_ms\n");
+        for (long startNs = window.startNs(); startNs + SECOND_NS <= window.endNs(); startNs += SECOND_NS) {
+            LatencyWindow second = new LatencyWindow(startNs, startNs + SECOND_NS);
+            OverloadSummary all = OverloadSummary.of(second, sessions);
+            OverloadSummary light = OverloadSummary.of(second, lightSessions);
+            text.append("%d,%d,%d,%d,%d,%d\n"
+                    .formatted(
+                            all.getAcceptedCount(),
+                            all.getRefusedCount(),
+                            all.getCancelLatency().count(),
+                            all.getCancelLatency().p99Us() / 1000,
+                            light.getRefusedCount(),
+                            light.getLatency().p99Us() / 1000));
+        }
+        return text.toString();
     }
 
     private static void addFigures(
