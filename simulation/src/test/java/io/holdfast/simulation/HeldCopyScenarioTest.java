@@ -234,16 +234,7 @@ class HeldCopyScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void copiesAnyBacklogToANodeThatStartsLater(boolean isGatewayRestarted) {
-        holdCancel(0);
-        for (int index = 0; index < 12_000; index++) {
-            broker.sendMessage("F", "11=U" + index + "|41=UNKNOWN|55=SYM0|54=1");
-        }
-        broker.sendMessage("F", "11=C1|41=O1|55=SYM0|54=1");
-        cluster.waitUntil("the last notice", () -> {
-            simulator.runFor(SECOND_NS);
-            return !broker.listMessages("11=C1").isEmpty();
-        });
-        broker.disconnect();
+        holdLargeBacklog();
         if (isGatewayRestarted) {
             origin.kill();
             origin.start();
@@ -253,6 +244,26 @@ class HeldCopyScenarioTest {
         origin.powerOff();
 
         startOtherNodes();
+
+        waitUntilRestingOrderCount(1);
+    }
+
+    @Test
+    void copiesABacklogThatASlowLeaderHasYetToCommit() {
+        holdLargeBacklog();
+        cluster.matchers.forEach(matcher -> matcher.setApplyCost(2 * MILLISECOND_NS));
+        origin.pause();
+        startOtherNodes();
+        cluster.waitUntil("a leader exists", () -> cluster.findLeader().isPresent());
+        origin.resume();
+        simulator.runFor(3 * SECOND_NS);
+        assertThat(cluster.findLeader().orElseThrow().getGauge("resting_orders"))
+                .isEqualTo(2);
+        origin.powerOff();
+        origin.getDisk().wipe();
+
+        cluster.matchers.forEach(matcher -> matcher.setApplyCost(0));
+        cluster.repairAll();
 
         waitUntilRestingOrderCount(1);
     }
@@ -481,6 +492,20 @@ class HeldCopyScenarioTest {
         origin.kill();
         String journal = ScriptedVenue.readFiles(cluster.gateways.getFirst()).getOrDefault("journal", "");
         origin.getDisk().corruptByte("journal", journal.indexOf("SYM0"));
+    }
+
+    /** Holds the cancels of O0 and O1, with more than 1 MiB of other cancels between them. */
+    private void holdLargeBacklog() {
+        holdCancel(0);
+        for (int index = 0; index < 12_000; index++) {
+            broker.sendMessage("F", "11=U" + index + "|41=UNKNOWN|55=SYM0|54=1");
+        }
+        broker.sendMessage("F", "11=C1|41=O1|55=SYM0|54=1");
+        cluster.waitUntil("the last notice", () -> {
+            simulator.runFor(SECOND_NS);
+            return !broker.listMessages("11=C1").isEmpty();
+        });
+        broker.disconnect();
     }
 
     private void holdCancel(int orderIndex) {

@@ -142,9 +142,8 @@ public final class CopySender {
             }
             updateReleaseLimit();
         }
-        if (!hasLeader) {
-            sendBacklog(nowNs);
-        }
+        // Also with a leader, which can take seconds to commit a backlog.
+        sendBacklog(nowNs);
     }
 
     /** Tells whether a held request is uncommitted, apart from those of deferred sessions. */
