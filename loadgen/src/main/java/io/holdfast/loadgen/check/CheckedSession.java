@@ -30,11 +30,11 @@ final class CheckedSession {
         this.history = history;
         this.findings = new Findings(history.getProfile().name());
         this.epochOffsetNs = recording.times().epochOffsetNs();
+        SequenceChecker sequenceChecker = new SequenceChecker(history, epochOffsetNs, options, findings);
         this.messages = history.createList();
-        IntStream.of(new SequenceChecker(history, epochOffsetNs, options, findings).checkSequence())
-                .forEach(messages::addValue);
+        IntStream.of(sequenceChecker.checkSequence()).forEach(messages::addValue);
         if (!history.getProfile().dropCopy()) {
-            checkOrders(recording, options);
+            checkOrders(recording, options, sequenceChecker.getDiscardedIndexes());
         }
         TradingCalendar calendar = options.rules().controls().calendar();
         if (calendar != null) {
@@ -99,7 +99,7 @@ final class CheckedSession {
         }
     }
 
-    private void checkOrders(Recording recording, CheckOptions options) {
+    private void checkOrders(Recording recording, CheckOptions options, int[] discardedIndexes) {
         GatewayRecords records = new GatewayRecords(history, options.gateways());
         ClOrdIdChains chains = new ClOrdIdChains(history, records, options.events());
         RequestChecker requestChecker = new RequestChecker(history, recording.faults(), records, options, findings);
@@ -128,6 +128,12 @@ final class CheckedSession {
                 if (report.getType() == EventType.EXECUTION_REPORT) {
                     timeChecker.checkReport(report);
                 }
+            }
+        }
+        // A response time ends at the broker's socket, whether or not the gap before the response is filled later.
+        for (int index : discardedIndexes) {
+            if (history.getEvent(index, report).getType().isReceivedApplicationMessage() && report.getLink() != 0) {
+                requestChecker.recordArrival(report);
             }
         }
         requestChecker.checkCompleteness(chains::mayNameAmbiguousClOrdId);

@@ -56,7 +56,7 @@ final class RequestChecker {
     void checkResponse(Event response) {
         int index = response.getLink();
         history.getEvent(index, request);
-        firstResponseNs[index] = Math.min(firstResponseNs[index], response.getTimeNs());
+        recordArrival(response);
         Outcome outcome = response.getReportedOutcome();
         if (outcome == Outcome.UNANSWERED) {
             pendingIndexes.add(index);
@@ -70,6 +70,11 @@ final class RequestChecker {
             outcomes[index] = outcome;
             checkFirstOutcome(response, outcome);
         }
+    }
+
+    /** Takes the time at which {@code response} reached the broker's socket, and not its outcome. */
+    void recordArrival(Event response) {
+        firstResponseNs[response.getLink()] = Math.min(firstResponseNs[response.getLink()], response.getTimeNs());
     }
 
     /** Checks the requests that got no outcome or a late response, once all responses are in. {@code mayLackNotice} takes the index of a request. */

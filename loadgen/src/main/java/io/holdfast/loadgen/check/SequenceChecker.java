@@ -30,6 +30,7 @@ final class SequenceChecker {
     private final Event original = new Event();
     private final IntArrayList messages = new IntArrayList();
     private final IntArrayList gapFilledMessages = new IntArrayList();
+    private final IntArrayList discardedIndexes = new IntArrayList();
 
     /** MsgSeqNum and event index of each message received since the last reset. */
     private final long[] sortKeys;
@@ -92,6 +93,11 @@ final class SequenceChecker {
         int[] distinctMessages = hasPossResend ? removeRepeats(repeatedExecIds) : messages.toIntArray();
         checkGapFilledMessages(repeatedExecIds);
         return distinctMessages;
+    }
+
+    /** Returns the event indexes of the messages that waited behind a gap at a scheduled reset. Requires {@link #checkSequence}. */
+    int[] getDiscardedIndexes() {
+        return discardedIndexes.toIntArray();
     }
 
     /** Returns true if a move, a lost disk, a refused Logon or a reset came between the first transmission of {@code message} and {@code index}. */
@@ -249,6 +255,9 @@ final class SequenceChecker {
             }
             if (seqNum > nextSeqNum) {
                 if (isScheduledReset) {
+                    for (; position < sortKeyCount; position++) {
+                        discardedIndexes.addInt((int) sortKeys[position] & Integer.MAX_VALUE);
+                    }
                     break;
                 }
                 findings.addViolation(ViolationKind.UNFILLED_GAP, event, "expected MsgSeqNum " + nextSeqNum);
