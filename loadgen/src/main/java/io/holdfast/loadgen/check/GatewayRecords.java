@@ -187,13 +187,21 @@ final class GatewayRecords {
      * maximum value if the connection ended first. Otherwise returns 0.
      */
     long findRepeatedResendRequestNs(int requestIndex) {
-        Integer previousIndex = resendRequestIndexes.lower(requestIndex);
-        if (previousIndex == null
-                || !isOneConnection(previousIndex, requestIndex)
-                || history.getEvent(previousIndex, event).getCode() != Codes.DISCARDED_RESEND_REQUEST) {
+        int seqNum = history.getEvent(requestIndex, event).getSeqNum();
+        Integer gapIndex = resendRequestIndexes.lower(requestIndex);
+        if (gapIndex == null || !isOneConnection(gapIndex, requestIndex)) {
+            // The request has crossed the connection's first ResendRequest.
+            gapIndex = resendRequestIndexes.higher(requestIndex);
+            if (gapIndex == null
+                    || !isOneConnection(requestIndex, gapIndex)
+                    || history.getEvent(gapIndex, event).getRangeBegin() > seqNum) {
+                return 0;
+            }
+        }
+        if (history.getEvent(gapIndex, event).getCode() != Codes.DISCARDED_RESEND_REQUEST) {
             return 0;
         }
-        Integer nextIndex = resendRequestIndexes.higher(requestIndex);
+        Integer nextIndex = resendRequestIndexes.higher(gapIndex);
         return nextIndex != null && isOneConnection(requestIndex, nextIndex)
                 ? history.getEvent(nextIndex, event).getTimeNs()
                 : Long.MAX_VALUE;
