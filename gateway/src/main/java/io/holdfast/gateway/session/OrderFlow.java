@@ -137,7 +137,7 @@ final class OrderFlow {
     boolean isFull() {
         return queue.getSizeBytes() + massQueries.getSizeBytes()
                         >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
-                || (isHeadPastDeadline() && !hasHeadWaitedForLeader())
+                || (client.getLeaderLink() != null && isHeadPastDeadline() && !hasHeadWaitedForLeader())
                 || hasCancelBacklog();
     }
 
