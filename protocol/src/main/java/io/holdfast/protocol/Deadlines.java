@@ -41,7 +41,7 @@ public final class Deadlines {
     /** The gateway stops waiting for the cluster, and sends a reject or a pending notice: a <em>late response</em>. */
     public static final long RESPONSE_DEADLINE_NS = 1100 * MILLISECOND_NS;
 
-    /** At a busy gateway in an outage or its recovery, a late response takes along those that are due within this time, so that they share one record. */
+    /** At a gateway that is busy with rejects and notices, a late response takes along those that are due within this time, so that they share one record. */
     public static final long RESPONSE_RUN_INTERVAL_NS = 200 * MILLISECOND_NS;
     /** A pending notice stops waiting for the lookup of its order. */
     public static final long ORDER_LOOKUP_TIMEOUT_NS = 1250 * MILLISECOND_NS;

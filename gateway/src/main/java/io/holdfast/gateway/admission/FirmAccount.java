@@ -85,6 +85,10 @@ public final class FirmAccount {
         return limits.committingClockNs < sheddingEndNs;
     }
 
+    public boolean areHeavyFirmsNamed(long nowNs) {
+        return nowNs < limits.heavyFirmsEndNs;
+    }
+
     public void onRequestsShed(int requestCount) {
         shedCount += requestCount;
         startShedding();

@@ -16,6 +16,9 @@ public final class VenueLimits {
     /** The total time for which a leader has been committing. */
     long committingClockNs;
 
+    /** Until then, a firm that the leader has not named as heavy is light. */
+    long heavyFirmsEndNs = Long.MIN_VALUE;
+
     private long lastUpdateNs;
 
     private long backlogBytes;
@@ -34,6 +37,10 @@ public final class VenueLimits {
         isSheddingSupported = isSupported;
         committingClockNs += Math.clamp(nowNs - lastUpdateNs, 0, committingNs);
         lastUpdateNs = nowNs;
+    }
+
+    public void setHeavyFirmsEndNs(long endNs) {
+        heavyFirmsEndNs = endNs;
     }
 
     /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */

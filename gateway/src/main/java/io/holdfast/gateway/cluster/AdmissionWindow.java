@@ -17,11 +17,13 @@ final class AdmissionWindow {
     /** A change shows in the backlog only a round later, so a higher gain would oscillate. */
     private static final double GAIN = 0.5;
 
-    // These limit the growth in a round to 0.6, and so the backlog to about twice its target.
+    // These give a round a growth of about 0.5 in an overload, and so a backlog of about twice its target.
     private static final double MIN_FIRM_REQUEST_COUNT = 4;
     private static final double MAX_FAIRNESS_GROWTH = 0.3;
-    private static final double MAX_URGENCY_GROWTH = 0.3;
-    private static final double MAX_URGENT_WAIT_NS = 300e6;
+    private static final double MAX_URGENCY_GROWTH = 0.45;
+
+    /** Up to this wait, a gateway gains on those whose urgent requests have waited less. */
+    private static final double MAX_URGENT_WAIT_NS = 1200e6;
 
     private double limit = MAX_REQUEST_COUNT;
     private long baseRoundNs;
@@ -68,7 +70,7 @@ final class AdmissionWindow {
         }
         double growth = MAX_FAIRNESS_GROWTH
                         * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
-                + MAX_URGENCY_GROWTH * Math.min(1, urgentWaitNs / MAX_URGENT_WAIT_NS);
+                + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, urgentWaitNs / MAX_URGENT_WAIT_NS));
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
         limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;

@@ -44,6 +44,10 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    // What an overload adds to the leader's grant: this multiple of it, up to a limit that the leader has room for.
+    private static final int OVERLOAD_WINDOW_FACTOR = 3;
+    private static final int MAX_OVERLOAD_WINDOW_BYTES = 192 * 1024;
+
     /** The leader waits for an outage's records while batches arrive, which at 200 kbit/s is every 0.7 s. */
     private static final int MAX_BACKLOG_BATCH_LENGTH = 16 * 1024;
 
@@ -335,7 +339,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 && admissionWindow.hasCapacity(inFlightRequestCount)
                 && !recipient.isStatusOutdated(environment.getClock().getNanoTime())
                 && inFlight.hasCapacity(
-                        windowBytes + (records.hasDeferredSessions() ? computeRecordWindowBytes() : 0),
+                        getWindowBytes() + (records.hasDeferredSessions() ? computeRecordWindowBytes() : 0),
                         recordSlotCount);
     }
 
@@ -364,7 +368,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     @Override
     public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
-        if (!inFlight.hasCapacity(windowBytes + computeRecordWindowBytes(), 0)) {
+        if (!inFlight.hasCapacity(getWindowBytes() + computeRecordWindowBytes(), 0)) {
             return false;
         }
         noteFirstInFlight();
@@ -378,6 +382,16 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private boolean offerDeferredRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
         return inFlight.hasCapacity(computeRecordWindowBytes(), maxInFlightCount / 2)
                 && offerRecord(buffer, offset, length, endPosition);
+    }
+
+    /**
+     * The leader grants each gateway the same bytes. In an overload that would starve a busy gateway, and one whose late responses
+     * take part of them, so the admission window divides the capacity instead.
+     */
+    private int getWindowBytes() {
+        return isLeaderOverloaded()
+                ? windowBytes + Math.min(OVERLOAD_WINDOW_FACTOR * windowBytes, MAX_OVERLOAD_WINDOW_BYTES)
+                : windowBytes;
     }
 
     private int computeRecordWindowBytes() {

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 /** One firm's sessions that have untransmitted requests, in round-robin order, and its position in the {@link TransmitScheduler}. */
 final class FirmQueue implements Comparable<FirmQueue> {
     /** The leader names the heavy firms every 500 ms for as long as it has an apply backlog. */
-    private static final long HEAVY_VALIDITY_NS = 1_200_000_000L;
+    static final long HEAVY_VALIDITY_NS = 1_200_000_000L;
 
     /** A light firm may go this many times faster, so that the heavy firms' cancels do not reduce its share. */
     static final double LIGHT_FIRM_WEIGHT = 16;
@@ -17,7 +17,10 @@ final class FirmQueue implements Comparable<FirmQueue> {
     /** The virtual time of its next turn, in requests of a light firm. */
     double turnTime;
 
-    /** Orders the firms that have the same {@link #turnTime}. */
+    /** The virtual time at which the first request of that turn ends. It ranks a light firm before all heavy ones that wait. */
+    double finishTime;
+
+    /** Orders the firms that have the same {@link #finishTime}. */
     long arrivalNumber;
 
     /** What it has transmitted out of turn, which delays its next turn. */
@@ -50,7 +53,7 @@ final class FirmQueue implements Comparable<FirmQueue> {
 
     @Override
     public int compareTo(FirmQueue other) {
-        int order = Double.compare(turnTime, other.turnTime);
+        int order = Double.compare(finishTime, other.finishTime);
         return order != 0 ? order : Long.compare(arrivalNumber, other.arrivalNumber);
     }
 }

@@ -29,8 +29,7 @@ final class ResponseRun {
 
     /** Returns how much earlier or later than its deadline a late response may leave, so that it joins a run. */
     long getIntervalNs() {
-        boolean isTradingSuspended = client.getLeaderLink() == null || client.isLimitedToRecords();
-        return isTradingSuspended && client.acceptsResponseBlocks() && clock.getNowNs() - busyUntilNs < 0
+        return client.acceptsResponseBlocks() && clock.getNowNs() - busyUntilNs < 0
                 ? Deadlines.RESPONSE_RUN_INTERVAL_NS
                 : 0;
     }

@@ -36,6 +36,7 @@ public final class SessionDirectory {
         SessionEntry entry = entriesById.get(spread.sessionId());
         if (entry != null && spread.isOverloaded() == Flag.TRUE) {
             entry.getFirm().queue().markHeavy(spread.spreadPercent(), nowNs);
+            limits.setHeavyFirmsEndNs(nowNs + FirmQueue.HEAVY_VALIDITY_NS);
         } else if (entry != null) {
             entry.getFirm().account().onSpread(spread.spreadPercent(), nowNs);
         }

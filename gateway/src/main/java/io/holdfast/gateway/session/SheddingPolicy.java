@@ -23,10 +23,13 @@ final class SheddingPolicy {
     /** About 32 requests. A shorter queue is shed only to let a cancel pass, or at {@link #MAX_RUN_WAIT_NS}. */
     private static final int LONG_RUN_BYTES = 5 * 1024;
 
-    private static final long CANCEL_RUN_WAIT_NS = 80_000_000L;
+    // A cancel starts a run after half of the urgent requests' wait, within these bounds. It could not pass them sooner.
+    private static final long MIN_CANCEL_RUN_WAIT_NS = 80_000_000L;
+    private static final long MAX_CANCEL_RUN_WAIT_NS = 200_000_000L;
+
     private static final long MAX_RUN_WAIT_NS = 600_000_000L;
 
-    private static final long BACKLOG_RUN_INTERVAL_NS = 150_000_000L;
+    private static final long BACKLOG_RUN_INTERVAL_NS = 500_000_000L;
 
     /** The record of a run costs the matchers about as much as a request, so fewer requests are transmitted instead. */
     private static final int MIN_RUN_LENGTH = 3;
@@ -46,6 +49,7 @@ final class SheddingPolicy {
     private long nextScanNs = Long.MIN_VALUE;
     private int scanRejectCount;
     private long urgentWaitNs;
+    private long cancelRunWaitNs;
 
     SheddingPolicy(ClusterClient client, LoopClock clock, TransmitScheduler scheduler, GatewayMetrics metrics) {
         this.metrics = metrics;
@@ -89,6 +93,7 @@ final class SheddingPolicy {
         if (client.getCommittingNs() > 0 && nowNs >= nextScanNs) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
             scanRejectCount = 0;
+            cancelRunWaitNs = Math.clamp(urgentWaitNs / 2, MIN_CANCEL_RUN_WAIT_NS, MAX_CANCEL_RUN_WAIT_NS);
             urgentWaitNs = 0;
             for (FirmQueue firm : scheduler.getWaitingFirms()) {
                 scanFirm(firm, nowNs);
@@ -136,7 +141,7 @@ final class SheddingPolicy {
         }
         return queue.getUntransmittedBytes() >= LONG_RUN_BYTES
                 || waitNs >= MAX_RUN_WAIT_NS
-                || (waitNs >= CANCEL_RUN_WAIT_NS && queue.getUntransmittedCancelCount() > 0);
+                || (waitNs >= cancelRunWaitNs && queue.getUntransmittedCancelCount() > 0);
     }
 
     /** Rejects what saves the matchers work, and makes the rest urgent. A rejected replace saves none, because its ClOrdID is stored. */

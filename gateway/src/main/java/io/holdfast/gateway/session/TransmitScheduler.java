@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.PriorityQueue;
 
 /**
- * Shares the cluster client's window among the firms by start-time fair queueing, so that only the heaviest ones wait. Overdue
+ * Shares the cluster client's window among the firms by weighted fair queueing, so that only the heaviest ones wait. Overdue
  * cancels, and the requests that load shedding has kept or an outage has delayed, are <em>urgent</em>, and go ahead of the heavy firms' turns. See journal/decisions/load-shedding.md.
  */
 final class TransmitScheduler {
@@ -100,19 +100,20 @@ final class TransmitScheduler {
         return requestCount;
     }
 
-    /** Only an overloaded leader is certain to have named the heavy firms. */
+    /** No firm is light before the leader has named the heavy ones. */
     boolean isLight(FirmQueue firm) {
-        return client.isLeaderOverloaded() && !firm.isHeavy(clock.getNowNs());
+        return firm.account.areHeavyFirmsNamed(clock.getNowNs()) && !firm.isHeavy(clock.getNowNs());
     }
 
     private void addFirm(FirmQueue firm) {
+        firm.finishTime = firm.turnTime + firm.getRequestCost(clock.getNowNs());
         firm.arrivalNumber = arrivalCount++;
         firms.add(firm);
     }
 
     private int serveFirm(FirmQueue firm) {
         int requestCount = 0;
-        virtualTime = firm.turnTime;
+        virtualTime = Math.max(virtualTime, firm.turnTime);
         if (firm.debt > 0) {
             firm.turnTime += firm.debt;
             firm.debt = 0;

@@ -3,6 +3,7 @@ package io.holdfast.loadgen.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.history.ChunkPool;
+import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.Fault;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A broker that asks for resends, and reads at full speed. A request is written at 1,000 ms, and its connection closes without a response. */
 class ResponseTimeoutTest {
@@ -65,6 +68,19 @@ class ResponseTimeoutTest {
         request.addFlag(Event.GAP_FILLED);
 
         assertThat(closeAndCountTimeouts(List.of())).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 4000, 0", "5, 4001, 1", "4, 3001, 1"})
+    void timesRequestBehindGapFromRepeatOfResendRequestThatItCrossed(int seqNum, long lastMessageMs, long timeoutCount) {
+        request.setSeqNum(seqNum);
+        Event discarded = appendEvent(EventType.RESEND_REQUEST, 1001);
+        discarded.setCode(Codes.DISCARDED_RESEND_REQUEST);
+        discarded.setRangeBegin(5);
+        appendEvent(EventType.RESEND_REQUEST, 2000);
+        appendEvent(EventType.HEARTBEAT, lastMessageMs);
+
+        assertThat(closeAndCountTimeouts(List.of())).isEqualTo(timeoutCount);
     }
 
     private long closeAndCountTimeouts(List<Fault> faults) {

@@ -42,6 +42,15 @@ final class FirmLoads {
 
     void clearCounts() {
         Arrays.fill(countsBySession, 0);
+        clearSums();
+    }
+
+    void halveCounts() {
+        Arrays.setAll(countsBySession, sessionId -> countsBySession[sessionId] / 2);
+        clearSums();
+    }
+
+    private void clearSums() {
         busySessionIds.clear();
         countsByFirm.clear();
         countsByFirmAndGateway.clear();
@@ -80,7 +89,7 @@ final class FirmLoads {
         for (int index = 0; index < busySessionIds.size(); index++) {
             int firmId = firmIds.applyAsInt(busySessionIds.getInt(index));
             int maxGatewayCount = maxGatewayCountsByFirm.remove(firmId);
-            int spreadPercent = maxGatewayCount == 0 ? 0 : 100 * countsByFirm.get(firmId) / maxGatewayCount;
+            int spreadPercent = maxGatewayCount == 0 ? 0 : (int) (100L * countsByFirm.get(firmId) / maxGatewayCount);
             if (spreadPercent >= minSpreadPercent && countsByFirm.get(firmId) >= minCount) {
                 spreadListener.accept(busySessionIds.getInt(index), spreadPercent);
             }

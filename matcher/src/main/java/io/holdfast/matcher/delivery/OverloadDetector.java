@@ -15,6 +15,8 @@ final class OverloadDetector {
     private static final double MIN_GROWTH = 0.05;
 
     private static final long OVERLOAD_TIMEOUT_NS = 500_000_000L;
+    private static final long RECENT_OVERLOAD_NS = 10_000_000_000L;
+    private static final int RECENT_INTERVAL_COUNT = 2;
 
     /** The requests that each of the last intervals has applied. Their maximum keeps a brief slowdown from being an overload. */
     private final long[] appliedCounts = new long[INTERVALS_PER_SECOND];
@@ -58,7 +60,7 @@ final class OverloadDetector {
         if (hasApplyBacklog && meanExcessCount > MIN_GROWTH * meanAppliedCount) {
             growingIntervalCount++;
             demandCount += appliedCount + excessCount;
-            if (isOverloaded(nowNs) || (growingIntervalCount >= MIN_INTERVAL_COUNT && demandCount > findCapacity())) {
+            if (isOverloaded(nowNs) || (growingIntervalCount >= MIN_INTERVAL_COUNT && demandCount > findCapacity(nowNs))) {
                 overloadEndNs = nowNs + OVERLOAD_TIMEOUT_NS;
             }
         } else {
@@ -70,10 +72,12 @@ final class OverloadDetector {
         excessCount = 0;
     }
 
-    private long findCapacity() {
+    /** Soon after an overload, a slowdown is likely to last, so only the latest intervals count. */
+    private long findCapacity(long nowNs) {
+        int intervalCount = overloadEndNs > nowNs - RECENT_OVERLOAD_NS ? RECENT_INTERVAL_COUNT : appliedCounts.length;
         long maxCount = 0;
-        for (long count : appliedCounts) {
-            maxCount = Math.max(maxCount, count);
+        for (int age = 1; age <= intervalCount; age++) {
+            maxCount = Math.max(maxCount, appliedCounts[Math.floorMod(nextCountIndex - age, appliedCounts.length)]);
         }
         return maxCount * INTERVALS_PER_SECOND;
     }

@@ -7,15 +7,23 @@ package io.holdfast.matcher.delivery;
 final class OverloadMonitor {
     private static final long INTERVAL_NS = 500_000_000L;
 
+    /** The light firms wait with the others until the heavy ones are first named. */
+    private static final long FIRST_INTERVAL_NS = 150_000_000L;
+
     /** Less than the gateways' windows leave in an overload. */
     private static final long MIN_BACKLOG_NS = 15_000_000L;
+
+    /** The count of one request. It keeps the halving of small counts precise. */
+    private static final int COUNT_SCALE = 16;
 
     private final FirmLoads loads;
     private final OverloadDetector detector = new OverloadDetector();
     private boolean isCounting;
     private boolean hasSeenBacklog;
     private int appliedCount;
+    private long intervalNs;
     private long intervalEndNs;
+    private long publishedNs = Long.MIN_VALUE;
 
     OverloadMonitor(FirmLoads loads) {
         this.loads = loads;
@@ -33,15 +41,16 @@ final class OverloadMonitor {
     void countRequest(int sessionId) {
         detector.countAppliedRequest();
         if (isCounting) {
-            appliedCount++;
-            loads.countRequests(sessionId, 1);
+            appliedCount += COUNT_SCALE;
+            loads.countRequests(sessionId, COUNT_SCALE);
         }
     }
 
-    /** Counts requests that their gateway has answered, which keep a firm that is shed heavy. */
+    /** Counts requests that their gateway has answered, which keep a firm that is shed heavy. Their record takes a request's capacity. */
     void countGatewayResponses(int sessionId, int responseCount) {
         if (isCounting) {
-            loads.countRequests(sessionId, responseCount);
+            appliedCount += COUNT_SCALE;
+            loads.countRequests(sessionId, COUNT_SCALE * responseCount);
         }
     }
 
@@ -52,16 +61,24 @@ final class OverloadMonitor {
         if (isCounting && (nowNs >= intervalEndNs || (hasOverloadStarted && hasSeenBacklog))) {
             if (hasSeenBacklog) {
                 loads.publishHeavyFirms(appliedCount);
+                publishedNs = nowNs;
+                // One interval of a light firm's bursts can look heavy, so the earlier ones count too.
+                loads.halveCounts();
+                appliedCount /= 2;
+            } else {
+                loads.clearCounts();
+                appliedCount = 0;
             }
-            loads.clearCounts();
-            appliedCount = 0;
             isCounting = false;
         }
         if (backlogNs >= MIN_BACKLOG_NS) {
             // Only the second half of an interval shows that the backlog is no single burst.
-            hasSeenBacklog = isCounting && nowNs >= intervalEndNs - INTERVAL_NS / 2;
-            intervalEndNs = isCounting ? intervalEndNs : nowNs + INTERVAL_NS;
-            isCounting = true;
+            hasSeenBacklog = isCounting && nowNs >= intervalEndNs - intervalNs / 2;
+            if (!isCounting) {
+                intervalNs = publishedNs > nowNs - INTERVAL_NS ? INTERVAL_NS : FIRST_INTERVAL_NS;
+                intervalEndNs = nowNs + intervalNs;
+                isCounting = true;
+            }
         }
     }
 }

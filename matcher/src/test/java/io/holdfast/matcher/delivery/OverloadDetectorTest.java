@@ -43,6 +43,15 @@ class OverloadDetectorTest {
         assertThat(offerLoad(CAPACITY / 2, CAPACITY / 10, 400)).isTrue();
     }
 
+    @Test
+    void measuresASlowdownSoonAfterAnOverloadAtItsOwnRate() {
+        assertThat(offerLoad(2 * CAPACITY, CAPACITY, 700)).isTrue();
+        offerLoad(0, CAPACITY, 1500);
+        assertThat(offerLoad(CAPACITY / 2, CAPACITY, 1000)).isFalse();
+
+        assertThat(offerLoad(CAPACITY / 2, CAPACITY / 10, 500)).isTrue();
+    }
+
     /** Returns whether an overload was found at any time. The rates are per millisecond. */
     private boolean offerLoad(int arrivalRate, int applyRate, int durationMs) {
         boolean wasOverloaded = false;
