@@ -38,18 +38,25 @@ class OrderHistoryScenarioTest {
     private final ScriptedBroker broker = new ScriptedBroker(simulator, plan.createBroker(0));
 
     @Test
-    void answersEveryQueryAndSlowsTheFirmThatCausesTheReads() {
+    void answersEveryQueryAndSlowsTheFirmThatCausesTheReadsWhileOrdersArrive() {
         finishOrders();
 
         long startNs = simulator.getNowNs();
-        for (int index = 0; index < ORDER_COUNT / 2; index += 100) {
-            for (int query = index; query < index + 100; query++) {
-                broker.queueMessage("H", "11=" + query * QUERY_STRIDE % ORDER_COUNT + "|55=SYM0|54=1");
-            }
-            assertThat(receiveResponses(100))
-                    .allMatch(response -> response.contains("|150=I|") && response.contains("|39=4|"));
+        for (int index = 0; index < ORDER_COUNT / 2; index += 50) {
+            broker.queueMessage("D", "11=N" + index + "|55=SYM0|54=1|38=10|40=2|44=5");
+            receiveResponses(1);
+            queryOrders(index, index + 50);
         }
         assertThat(simulator.getNowNs() - startNs).isBetween(1000 * MILLISECOND_NS, 3000 * MILLISECOND_NS);
+    }
+
+    @Test
+    void refusesNoQueryOfABrokerWithThousandsOutstandingWhileNoOrderArrives() {
+        finishOrders();
+        simulator.runFor(SECOND_NS);
+
+        queryOrders(0, ORDER_COUNT / 2);
+        queryOrders(ORDER_COUNT / 2, ORDER_COUNT);
     }
 
     @Test
@@ -94,6 +101,14 @@ class OrderHistoryScenarioTest {
             }
             receiveResponses(200);
         }
+    }
+
+    private void queryOrders(int startIndex, int endIndex) {
+        for (int query = startIndex; query < endIndex; query++) {
+            broker.queueMessage("H", "11=" + query * QUERY_STRIDE % ORDER_COUNT + "|55=SYM0|54=1");
+        }
+        assertThat(receiveResponses(endIndex - startIndex))
+                .allMatch(response -> response.contains("|150=I|") && response.contains("|39=4|"));
     }
 
     private List<String> receiveResponses(int count) {

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.LateRefusalAppliedEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
+import io.holdfast.protocol.sbe.RequestType;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that goes to the gateways. Each link gets one write per loop iteration. */
 public final class GatewayOutput implements Agent {
+    /** A read of the order history counts against its firm for this long after any order, cancel or replace. */
+    private static final long TRADING_TIMEOUT_NS = 100_000_000L;
+
     private final Environment environment;
     private final Engine engine;
     private final Replica replica;
@@ -38,6 +42,8 @@ public final class GatewayOutput implements Agent {
     private final FirmSpreadEncoder spread =
             new FirmSpreadEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
     private int firstBulkClientId;
+    private boolean hasAnsweredOrder;
+    private long tradingEndNs = Long.MIN_VALUE;
 
     public GatewayOutput(
             int gatewayCount, DeliveryLimits limits, Environment environment, Engine engine, Replica replica) {
@@ -86,6 +92,8 @@ public final class GatewayOutput implements Agent {
     @Override
     public int doWork(long nowNs) {
         fairRate.finishIteration(replica.isEntryUnfinished(), nowNs);
+        tradingEndNs = hasAnsweredOrder ? nowNs + TRADING_TIMEOUT_NS : tradingEndNs;
+        hasAnsweredOrder = false;
         int workCount = sendBulkTraffic(nowNs);
         for (GatewayLink gateway : gateways) {
             if (gateway != null) {
@@ -128,6 +136,7 @@ public final class GatewayOutput implements Agent {
             fairRate.countReport(sessionId, inboundSeqNum != 0);
             if (inboundSeqNum != 0) {
                 overload.countRequest(sessionId);
+                hasAnsweredOrder = hasAnsweredOrder || !isQueryAnswer(buffer, offset);
             }
         }
         subscriptions.onReportAppended(sessionId, reportIndex, buffer, offset, length);
@@ -155,10 +164,10 @@ public final class GatewayOutput implements Agent {
         }
     }
 
-    /** Lets the session's gateway slow a firm that causes too many reads. */
+    /** Lets the session's gateway slow a firm that causes too many reads. Among queries alone, they delay no order. */
     public void onHistoryRead(int sessionId) {
         GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
-        if (owner != null && replica.isLeader()) {
+        if (owner != null && replica.isLeader() && environment.getClock().getNanoTime() < tradingEndNs) {
             HistoryReadEncoder message = new HistoryReadEncoder()
                     .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .sessionId(sessionId);
@@ -274,6 +283,11 @@ public final class GatewayOutput implements Agent {
                 }
             }
         }
+    }
+
+    private static boolean isQueryAnswer(DirectBuffer report, int offset) {
+        return Messages.isQuery(RequestType.get(
+                report.getByte(offset + Messages.HEADER_LENGTH + ReportDecoder.requestTypeEncodingOffset())));
     }
 
     private void broadcastSpread(int sessionId, int spreadPercent, Flag isOverloaded) {
