@@ -63,6 +63,11 @@ record CoreSets(
                 : this;
     }
 
+    static boolean isBackgroundThread(String threadName) {
+        return !LOG_WRITER_THREAD_NAME.matcher(threadName).matches()
+                && !LOOP_THREAD_NAME.matcher(threadName).matches();
+    }
+
     List<Integer> selectCores(String threadName) {
         if (LOG_WRITER_THREAD_NAME.matcher(threadName).matches()) {
             return logWriterCores;

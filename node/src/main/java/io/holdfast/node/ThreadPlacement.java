@@ -77,11 +77,11 @@ public final class ThreadPlacement {
         }
     }
 
-    /** Moves the JIT's threads of another JVM to {@code cores}. */
-    public static void placeCompilerThreads(ProcessHandle process, List<Integer> cores) {
+    /** Moves the present threads of another node to {@code cores}, except for its event loops and log writers. */
+    public static void placeBackgroundThreads(ProcessHandle process, List<Integer> cores) {
         File directory = new File("/proc/" + process.pid() + "/task");
         listThreadIds(directory).stream()
-                .filter(threadId -> readName(directory, threadId).contains(" CompilerThre"))
+                .filter(threadId -> CoreSets.isBackgroundThread(readName(directory, threadId)))
                 .forEach(threadId -> CpuAffinity.setCores(Integer.parseInt(threadId), cores));
     }
 

@@ -36,6 +36,8 @@ final class Bench implements AutoCloseable {
             Counter.PENDING_NOTICES,
             Counter.VENUE_RESEND_REQUESTS);
 
+    private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(250);
+
     final BenchOptions options;
     private final boolean usesFaultFiles;
     private @Nullable TemporaryCluster cluster;
@@ -101,9 +103,17 @@ final class Bench implements AutoCloseable {
         List<Integer> otherCores = cores.subList(options.matcherCoreCount, cores.size());
         CpuAffinity.runOnCores(cores.subList(0, options.matcherCoreCount), confined::startMatchers);
         CpuAffinity.runOnCores(otherCores, startOtherNodes);
-        // A confined node skips its warm-up, and its compilations would take most of the cores for a minute.
         for (NodeId matcher : confined.listMatchers()) {
-            ThreadPlacement.placeCompilerThreads(confined.getProcess(matcher), otherCores);
+            ProcessHandle process = confined.getProcess(matcher);
+            Thread.ofPlatform().name("confinement").daemon().start(() -> placeBackgroundThreads(process, otherCores));
+        }
+    }
+
+    /** Compilations, snapshots and compression would take most of the matchers' cores at times, and so vary the capacity. */
+    private static void placeBackgroundThreads(ProcessHandle process, List<Integer> cores) {
+        while (process.isAlive()) {
+            ThreadPlacement.placeBackgroundThreads(process, cores);
+            Polling.sleepFor(PLACEMENT_INTERVAL);
         }
     }
 

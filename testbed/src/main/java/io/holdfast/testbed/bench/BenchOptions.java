@@ -141,7 +141,7 @@ final class BenchOptions {
     @Option(
             names = "--matcher-cores",
             paramLabel = "N",
-            description = "Cores that all matchers share in the overload scenario. The gateways get the others.")
+            description = "Cores that all matchers' event loops and log writers share in the overload scenario.")
     int matcherCoreCount = 2;
 
     @Option(
