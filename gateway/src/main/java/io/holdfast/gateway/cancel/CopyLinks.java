@@ -120,7 +120,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
     }
 
     public void doWork(long nowNs) {
-        sender.doWork(hasLeader(), nowNs);
+        sender.doWork(client.getLeaderLink(), nowNs);
         store.doWork(nowNs);
         // The held requests after the journal's damage must not overtake the copies of those that it has destroyed.
         if (!records.isWaitingAtDamage() || !hasLeader() || journalCopier.continueCopying(nowNs)) {

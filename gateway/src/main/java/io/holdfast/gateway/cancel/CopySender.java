@@ -13,10 +13,12 @@ import io.holdfast.protocol.sbe.HeldCopiesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends held requests to the record stream, and copies them to each linked holder. What follows one in the stream is not
@@ -128,8 +130,8 @@ public final class CopySender {
         }
     }
 
-    public void doWork(boolean hasLeader, long nowNs) {
-        this.hasLeader = hasLeader;
+    public void doWork(@Nullable Link leaderLink, long nowNs) {
+        hasLeader = leaderLink != null;
         if (nowNs - sentNs >= SEND_INTERVAL_NS
                 && (!unsent.isEmpty() || (hasLeader && announcedPosition < endPosition))) {
             sendCopies(nowNs);
@@ -142,8 +144,7 @@ public final class CopySender {
             }
             updateReleaseLimit();
         }
-        // Also with a leader, which can take seconds to commit a backlog.
-        sendBacklog(nowNs);
+        sendBacklog(leaderLink, nowNs);
     }
 
     /** Tells whether a held request is uncommitted, apart from those of deferred sessions. */
@@ -218,27 +219,36 @@ public final class CopySender {
     }
 
     /** A holder confirms only the last of the batches that it writes together, so any other answer may call for a repeat. */
-    private void sendBacklog(long nowNs) {
+    private void sendBacklog(@Nullable Link leaderLink, long nowNs) {
         ByteQueue requests = backlog.readBatch();
         if (requests.isEmpty()) {
             return;
         }
-        boolean needsFallback = needsFallback();
-        for (Holder holder : holders) {
+        for (Holder holder : selectBacklogHolders(leaderLink)) {
             boolean isDue = holder.backlogBatchId != backlog.getBatchId()
                     || (holder.hasAnsweredSinceBacklog
                             && nowNs - holder.backlogSentNs >= Deadlines.COPY_STORE_TIMEOUT_NS);
-            if (isDue && holder.isResponsive() && (needsFallback || !holder.isFallback)) {
+            if (isDue) {
                 encodeCopies(requests, backlog.getBatchId(), backlog.getBatchAgeNs(nowNs));
                 if (holder.link.offer(message, 0, copies.limit())) {
                     holder.backlogBatchId = backlog.getBatchId();
                     holder.backlogSentNs = nowNs;
                     holder.hasAnsweredSinceBacklog = false;
                 }
-            } else if (!isDue && nowNs - holder.backlogSentNs >= Deadlines.COPY_STORE_TIMEOUT_NS) {
+            } else if (nowNs - holder.backlogSentNs >= Deadlines.COPY_STORE_TIMEOUT_NS) {
                 holder.isLate = true;
             }
         }
+    }
+
+    /** A leader can take seconds to commit a backlog. One other node gets it meanwhile, because more would slow that commit. */
+    private List<Holder> selectBacklogHolders(@Nullable Link leaderLink) {
+        boolean needsFallback = needsFallback();
+        return holders.stream()
+                .filter(holder -> holder.isResponsive() && (needsFallback || !holder.isFallback))
+                .sorted(Comparator.comparing(holder -> holder.link.equals(leaderLink)))
+                .limit(leaderLink == null ? holders.size() : 1)
+                .toList();
     }
 
     private boolean needsFallback() {
