@@ -721,7 +721,7 @@
     <field name="mayHaveCancels" id="25" type="Flag" sinceVersion="4"
            description="Its registration, a held request or the end of a connection is not committed yet"/>
     <field name="excessCount" id="40" type="int64" sinceVersion="5"
-           description="The requests that this process has queued under a committing leader, less those that it has transmitted"/>
+           description="The requests that this process has queued under a committing leader, less those that are committed"/>
   </sbe:message>
 
   <!-- A gateway repeats it to every matcher for as long as its link to another gateway stays closed. -->

@@ -231,9 +231,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 && admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
     }
 
-    /** Tells the leader of requests that were queued, or with a negative count, transmitted. */
-    public void addExcessRequests(int requestCount) {
-        matchers.addExcessRequests(requestCount);
+    /** The leader compares these requests with the committed ones to detect an overload. */
+    public void onRequestQueued() {
+        matchers.addExcessRequests(getCommittingNs() > 0 ? 1 : 0);
     }
 
     /** Tells whether requests keep arriving faster than the leader's engine applies them. */
@@ -640,8 +640,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 continue;
             }
             inFlightRequestCount--;
-            if (recordsCommitDelays() && inFlight.isOrderRequest(next)) {
-                commitDelays.onCommitted(inFlight.getOrderReceipt(next), epochNs, nowNs);
+            if (inFlight.isOrderRequest(next)) {
+                matchers.addExcessRequests(-1);
+                if (recordsCommitDelays()) {
+                    commitDelays.onCommitted(inFlight.getOrderReceipt(next), epochNs, nowNs);
+                }
             }
         }
         inFlight.commitThrough(number);

@@ -60,7 +60,7 @@ final class SheddingPolicy {
 
     /** A request that {@code isExcess} exceeds its firm's rate, and suspends its session's transmission until it is rejected. */
     void onRequestQueued(ActiveSession session, boolean isExcess) {
-        client.addExcessRequests(client.getCommittingNs() > 0 ? 1 : 0);
+        client.onRequestQueued();
         if (isExcess && !session.hasExcess) {
             session.hasExcess = true;
             excessDueNs = excessSessions.isEmpty() ? clock.getNowNs() + EXCESS_INTERVAL_NS : excessDueNs;
@@ -71,7 +71,7 @@ final class SheddingPolicy {
     /** Lets the scheduler transmit, and takes note of what the firms got. */
     void transmitRequests() {
         double startTime = scheduler.getVirtualTime();
-        client.addExcessRequests(-scheduler.transmitRequests());
+        scheduler.transmitRequests();
         client.addFirmRequests((scheduler.getVirtualTime() - startTime) / FirmQueue.LIGHT_FIRM_WEIGHT);
     }
 

@@ -82,22 +82,19 @@ final class TransmitScheduler {
         }
     }
 
-    /** Returns the count transmitted. */
-    int transmitRequests() {
-        int requestCount = 0;
+    void transmitRequests() {
         while ((!firms.isEmpty() || !overdueSessions.isEmpty()) && client.hasWindow()) {
             if (!overdueSessions.isEmpty()
                     && (firms.isEmpty() || (urgentBalance < MAX_URGENT_BALANCE && !isLight(firms.element())))) {
-                requestCount += serveOverdueSession(overdueSessions.remove());
+                serveOverdueSession(overdueSessions.remove());
             } else {
-                requestCount += serveFirm(firms.remove());
+                serveFirm(firms.remove());
             }
         }
         if (firms.isEmpty()) {
             virtualTime = maxTurnTime;
             urgentBalance = 0;
         }
-        return requestCount;
     }
 
     /** No firm is light before the leader has named the heavy ones. */
@@ -111,14 +108,14 @@ final class TransmitScheduler {
         firms.add(firm);
     }
 
-    private int serveFirm(FirmQueue firm) {
-        int requestCount = 0;
+    private void serveFirm(FirmQueue firm) {
         virtualTime = Math.max(virtualTime, firm.turnTime);
         if (firm.debt > 0) {
             firm.turnTime += firm.debt;
             firm.debt = 0;
         } else {
             ActiveSession session = firm.sessions.remove();
+            int requestCount = 0;
             for (; requestCount < TURN_REQUEST_COUNT && canTransmit(session); requestCount++) {
                 session.getFlow().transmitNext(submitter);
             }
@@ -133,10 +130,9 @@ final class TransmitScheduler {
         if (!firm.sessions.isEmpty()) {
             addFirm(firm);
         }
-        return requestCount;
     }
 
-    private int serveOverdueSession(ActiveSession session) {
+    private void serveOverdueSession(ActiveSession session) {
         int requestCount = 0;
         for (; requestCount < TURN_REQUEST_COUNT && isNextUrgent(session); requestCount++) {
             session.getFlow().transmitNext(submitter);
@@ -146,7 +142,6 @@ final class TransmitScheduler {
         firm.debt = Math.min(firm.debt + requestCount * firm.getRequestCost(clock.getNowNs()), MAX_DEBT);
         session.queuedAsOverdue = false;
         scheduleOverdueSession(session);
-        return requestCount;
     }
 
     private static boolean canTransmit(ActiveSession session) {

@@ -35,7 +35,7 @@ final class OverloadDetector {
         appliedCount++;
     }
 
-    /** Adds the requests that a gateway has received, less those that it has transmitted. */
+    /** Adds the requests that a gateway has received, less those that it has seen committed. */
     void addExcessRequests(long requestCount) {
         excessCount += requestCount;
     }
