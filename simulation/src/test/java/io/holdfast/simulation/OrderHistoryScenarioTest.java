@@ -51,12 +51,15 @@ class OrderHistoryScenarioTest {
     }
 
     @Test
-    void refusesNoQueryOfABrokerWithThousandsOutstandingWhileNoOrderArrives() {
+    void slowsNoFirmForItsReadsWhileNoOrderArrives() {
         finishOrders();
         simulator.runFor(SECOND_NS);
 
-        queryOrders(0, ORDER_COUNT / 2);
-        queryOrders(ORDER_COUNT / 2, ORDER_COUNT);
+        long startNs = simulator.getNowNs();
+        for (int index = 0; index < ORDER_COUNT / 2; index += 100) {
+            queryOrders(index, index + 100);
+        }
+        assertThat(simulator.getNowNs() - startNs).isLessThan(1000 * MILLISECOND_NS);
     }
 
     @Test
