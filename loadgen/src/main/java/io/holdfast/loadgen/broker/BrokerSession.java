@@ -111,8 +111,8 @@ final class BrokerSession implements SessionSocket.Listener, Trader.RequestQueue
         return isActive() && !inbound.hasGap() && !inbound.isReplaying();
     }
 
-    boolean hasUnsettledRequests() {
-        return outbound.getUnsettledCount() > 0;
+    int getUnsettledCount() {
+        return outbound.getUnsettledCount();
     }
 
     @Override

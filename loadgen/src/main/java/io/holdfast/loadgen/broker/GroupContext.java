@@ -22,6 +22,8 @@ final class GroupContext {
     /** The limit on unanswered requests over all threads in the phases that run as fast as the venue answers. */
     private static final int TOTAL_WINDOW = 8192;
 
+    private static final int AUDIT_WINDOW_DIVISOR = 4;
+
     private static final int DIRECT_BUFFER_LENGTH = 64 * 1024;
     private static final int HEAP_BUFFER_LENGTH = 16 * 1024;
 
@@ -74,6 +76,11 @@ final class GroupContext {
 
     boolean isWindowOpen() {
         return metrics.getUnsettledCount() < window;
+    }
+
+    /** A status request that reads the order history takes up to ten times as long as an order. */
+    int getAuditWindow() {
+        return window / AUDIT_WINDOW_DIVISOR;
     }
 
     private static UnsafeBuffer allocateBuffer(boolean isDirect) {

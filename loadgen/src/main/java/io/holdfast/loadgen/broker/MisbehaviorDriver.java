@@ -54,7 +54,7 @@ final class MisbehaviorDriver {
         while (resets.getNextArrivalNs() <= nowNs) {
             resets.takeArrival();
             BrokerSession session = drawSession();
-            if (session.isSynchronized() && !session.hasUnsettledRequests()) {
+            if (session.isSynchronized() && session.getUnsettledCount() == 0) {
                 session.startLogout(BrokerSession.LogoutPurpose.RESET, nowNs);
             }
         }

@@ -15,6 +15,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class SessionAudit {
     private static final int MAX_SCAN_COUNT = 2048;
+
+    /** The audit saturates the venue. A session with all of its thread's window would wait over 1 s for its firm's share, and be shed. */
+    private static final int SESSION_WINDOW = 64;
+
     private static final long BARRIER_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final BrokerSession session;
@@ -26,6 +30,8 @@ final class SessionAudit {
     private int barrierIndex;
     private int scanIndex;
     private int scanLimit;
+    private int lostCount;
+    private long groupLostCount;
 
     /** The Logon in whose connection the replay was requested, or 0. */
     private int replayLogonCount;
@@ -41,6 +47,9 @@ final class SessionAudit {
     void startAudit() {
         barrierIndex = 0;
         scanLimit = history.getEventCount();
+        // The requests that are unanswered after the drain were lost at a reset, and take no part of a window.
+        lostCount = session.getUnsettledCount();
+        groupLostCount = context.metrics.getUnsettledCount();
     }
 
     /** Sends a barrier if none is in flight, and returns true once one is answered. */
@@ -68,7 +77,7 @@ final class SessionAudit {
 
         int firstIndex = scanIndex;
         int limit = session.isActive() ? Math.min(scanLimit, scanIndex + MAX_SCAN_COUNT) : scanIndex;
-        while (scanIndex < limit && context.isWindowOpen()) {
+        while (scanIndex < limit && isWindowOpen()) {
             Event request = history.getEvent(scanIndex++, context.requestEvent);
             if (request.getType().isOrderRequest() && needsStatus(request)) {
                 int clOrdId = request.getType() == EventType.NEW_ORDER ? request.getIndex() : request.getOrigClOrdId();
@@ -89,6 +98,11 @@ final class SessionAudit {
         replayLogonCount = session.getLogonCount();
         session.requestReplay(resendMessageCount, nowNs);
         return false;
+    }
+
+    private boolean isWindowOpen() {
+        return session.getUnsettledCount() - lostCount < SESSION_WINDOW
+                && context.metrics.getUnsettledCount() - groupLostCount < context.getAuditWindow();
     }
 
     private static boolean isInFlight(Event request) {
