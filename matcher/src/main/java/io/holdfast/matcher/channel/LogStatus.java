@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What the consensus loop publishes every few milliseconds, and at once when the leader changes.
  *
  * @param sampleTimeNs the monotonic time of the sample
- * @param applyBacklogNs for how long a leader's oldest committed entry has waited for the engine
+ * @param applyBacklogNs for how long a leader's oldest committed entry has waited for the engine, extended by the commands that
+ *     it does not propose meanwhile
  * @param headroomPercent the part of about the last second in which the engine had no entry to apply
  * @param stallReason why the replica has a role but does none of its work, or null
  */

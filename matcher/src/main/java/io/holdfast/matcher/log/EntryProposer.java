@@ -154,6 +154,13 @@ final class EntryProposer implements EngineProxy.Listener {
         return commands.isEmpty() || nowNs >= nextEntryNs ? Long.MAX_VALUE : nextEntryNs;
     }
 
+    /** Extends {@code committedBacklogNs}, the apply backlog of the log, by the commands that wait here because of it. */
+    long extendBacklogNs(long committedBacklogNs) {
+        return isEngineBehind()
+                ? committedBacklogNs + committedBacklogNs * commands.getByteCount() / unappliedBytes
+                : committedBacklogNs;
+    }
+
     private boolean canLogClockStep(int activeVersion) {
         return activeVersion >= ClusterVersion.V5 && (role == Role.LEADER || role == Role.CANDIDATE);
     }
