@@ -23,7 +23,8 @@ final class SheddingPolicy {
     /** About 32 requests. A shorter queue is shed only to let a cancel pass, or at {@link #MAX_RUN_WAIT_NS}. */
     private static final int LONG_RUN_BYTES = 5 * 1024;
 
-    // A cancel starts a run after half of the urgent requests' wait, within these bounds. It could not pass them sooner.
+    // A cancel starts a run after half of the urgent requests' wait, within these bounds. It could not pass them
+    // sooner.
     private static final long MIN_CANCEL_RUN_WAIT_NS = 80_000_000L;
     private static final long MAX_CANCEL_RUN_WAIT_NS = 200_000_000L;
 

@@ -72,7 +72,8 @@ class ResponseTimeoutTest {
 
     @ParameterizedTest
     @CsvSource({"5, 4000, 0", "5, 4001, 1", "4, 3001, 1"})
-    void timesRequestBehindGapFromRepeatOfResendRequestThatItCrossed(int seqNum, long lastMessageMs, long timeoutCount) {
+    void timesRequestBehindGapFromRepeatOfResendRequestThatItCrossed(
+            int seqNum, long lastMessageMs, long timeoutCount) {
         request.setSeqNum(seqNum);
         Event discarded = appendEvent(EventType.RESEND_REQUEST, 1001);
         discarded.setCode(Codes.DISCARDED_RESEND_REQUEST);

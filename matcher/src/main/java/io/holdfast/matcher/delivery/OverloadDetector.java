@@ -60,7 +60,8 @@ final class OverloadDetector {
         if (hasApplyBacklog && meanExcessCount > MIN_GROWTH * meanAppliedCount) {
             growingIntervalCount++;
             demandCount += appliedCount + excessCount;
-            if (isOverloaded(nowNs) || (growingIntervalCount >= MIN_INTERVAL_COUNT && demandCount > findCapacity(nowNs))) {
+            if (isOverloaded(nowNs)
+                    || (growingIntervalCount >= MIN_INTERVAL_COUNT && demandCount > findCapacity(nowNs))) {
                 overloadEndNs = nowNs + OVERLOAD_TIMEOUT_NS;
             }
         } else {
