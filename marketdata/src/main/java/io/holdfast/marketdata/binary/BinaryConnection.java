@@ -8,6 +8,7 @@ import io.holdfast.marketdata.wire.FeedPosition;
 import io.holdfast.marketdata.wire.LoginRequest;
 import io.holdfast.marketdata.wire.SoupPackets;
 import io.holdfast.platform.Clock;
+import io.holdfast.platform.Worker;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,6 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     /** More than one step of the builder appends, so that a subscriber that reads fast enough catches up. */
     private static final int MAX_BLOCKS_PER_STEP = 4;
 
-    private static final int SNAPSHOT_ITEMS_PER_STEP = 1024;
     private static final DirectBuffer HEARTBEAT = SoupPackets.encodePacket(SoupPackets.SERVER_HEARTBEAT, "");
 
     private final SubscriberSocket socket;
@@ -30,7 +30,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     private @Nullable LoginRequest login;
     private long loginTimeNs;
     private ReplayBuffer.@Nullable Cursor feedCursor;
-    private BookSnapshot.@Nullable Cursor snapshotCursor;
+    private @Nullable SnapshotSender snapshotSender;
     private long lastOutputNs;
     private boolean hasStaleNotice;
 
@@ -68,7 +68,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     /** Returns the snapshot that is being sent, or null. */
     @Nullable
     BookSnapshot getSnapshot() {
-        return snapshotCursor != null && socket.isOpen() ? snapshotCursor.getSnapshot() : null;
+        return snapshotSender != null && socket.isOpen() ? snapshotSender.getSnapshot() : null;
     }
 
     void startFeed(ReplayBuffer buffer, long sequenceNumber) {
@@ -76,10 +76,9 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
         feedCursor = buffer.createCursor(sequenceNumber);
     }
 
-    void startSnapshot(BookSnapshot snapshot) {
+    void startSnapshot(BookSnapshot snapshot, Worker encoderWorker) {
         acceptLogin(new FeedPosition(SoupPackets.SNAPSHOT_SESSION, 1));
-        snapshotCursor = snapshot.createCursor((message, length) -> socket.commitOutput(
-                SoupPackets.putSequencedData(socket.getOutputBuffer(), socket.getOutputOffset(), message, length)));
+        snapshotSender = new SnapshotSender(snapshot, socket, encoderWorker);
     }
 
     void rejectCredentials() {
@@ -135,16 +134,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
 
     /** Returns whether it has written messages. */
     boolean sendSnapshotStep() {
-        if (snapshotCursor == null || !socket.isOpen() || !socket.isDrained()) {
-            return false;
-        }
-        if (snapshotCursor.encodeItems(SNAPSHOT_ITEMS_PER_STEP)) {
-            queuePacket(SoupPackets.END_OF_SESSION, "");
-            socket.closeAfterOutput(CloseReason.SNAPSHOT_SENT);
-            snapshotCursor = null;
-        }
-        socket.flushOutput();
-        return true;
+        return snapshotSender != null && snapshotSender.sendChunk();
     }
 
     /** A stale feed sends its notice in place of each heartbeat. A change is sent at once. */

@@ -12,6 +12,7 @@ import io.holdfast.marketdata.wire.LoginRequest;
 import io.holdfast.marketdata.wire.SoupPackets;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
+import io.holdfast.platform.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ public final class BinaryServer implements Agent {
     private final long replayBytes;
     private final Supplier<FeedSubscribers> subscriberSource;
     private final Supplier<@Nullable BookSnapshot> snapshotSource;
+    private final Worker snapshotWorker;
     private final SubscriberPort<BinaryConnection> port;
     private final List<BinaryConnection> connections;
     private FeedSubscribers subscribers = FeedSubscribers.NONE;
@@ -47,6 +49,7 @@ public final class BinaryServer implements Agent {
         this.replayBytes = replayBytes;
         this.subscriberSource = subscriberSource;
         this.snapshotSource = snapshotSource;
+        snapshotWorker = environment.createWorker("feed-snapshot");
         port = new SubscriberPort<>(
                 "binary",
                 environment,
@@ -114,7 +117,7 @@ public final class BinaryServer implements Agent {
         } else if (login.position().session().equals(SoupPackets.SNAPSHOT_SESSION)) {
             BookSnapshot snapshot = findOrCaptureSnapshot(buffer);
             if (snapshot != null) {
-                connection.startSnapshot(snapshot);
+                connection.startSnapshot(snapshot, snapshotWorker);
             }
         } else {
             handleFeedLogin(connection, login.position(), buffer, mayWait);

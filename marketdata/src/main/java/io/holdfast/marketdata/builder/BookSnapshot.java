@@ -4,7 +4,7 @@ import io.holdfast.marketdata.wire.FeedPosition;
 import java.util.Collection;
 import java.util.List;
 
-/** The books at the end of one batch. It never changes, and any number of readers encode it, each at its own rate. */
+/** The books at the end of one batch. It never changes, and any number of readers encode it, each at its own rate and on any thread. */
 public final class BookSnapshot {
     private final FeedPosition position;
     private final long timestampNs;
