@@ -40,8 +40,14 @@ public final class LearnerLog implements Agent, LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(LearnerLog.class);
     private static final long PROBE_INTERVAL_NS = 40_000_000;
 
+    /** Nothing waits for a learner's log, whose fsyncs would delay those of a matcher on the same disk. */
+    private static final long WRITE_INTERVAL_NS = 20_000_000;
+
     /** A learner that is further behind is catching up, which a snapshot would slow. */
     private static final long MAX_LAG_NS = 1_000_000_000;
+
+    /** A snapshot slows the engine, so it waits for the end of a peak. The limit bounds the log, and the replay after a restart. */
+    private static final long MAX_SNAPSHOT_DELAY_NS = 60_000_000_000L;
 
     /**
      * The identity and the limits of one learner.
@@ -71,6 +77,8 @@ public final class LearnerLog implements Agent, LinkHandler {
     private final FreshnessTracker freshness = new FreshnessTracker();
     private long probeDueNs = Long.MIN_VALUE;
     private int subscribedMember = ReplicatedLog.NO_NODE;
+    private boolean isEngineBusy;
+    private long snapshotDueSinceNs;
 
     /** Recovers the log from disk, which blocks. The owner dials every voter with this handler. */
     public LearnerLog(Config config, Environment environment, StateMachine stateMachine) {
@@ -79,6 +87,7 @@ public final class LearnerLog implements Agent, LinkHandler {
         StorageLimits limits = config.limits();
         int voterCount = config.membership().memberCount();
         log = new LogStore(environment, limits, config.isFormatted(), /* hasPeers= */ true);
+        log.setWriteIntervalNs(WRITE_INTERVAL_NS);
         outbox = new Outbox(voterCount);
         applier = new Applier(log, stateMachine, environment.getClock());
         Worker worker = environment.createWorker("raft-snapshot");
@@ -112,6 +121,11 @@ public final class LearnerLog implements Agent, LinkHandler {
         applier.enablePreviews(minBytes);
     }
 
+    /** While {@code isBusy}, a learner that has once been current postpones each snapshot by up to a minute. */
+    public void setEngineBusy(boolean isBusy) {
+        isEngineBusy = isBusy;
+    }
+
     /** Returns the latest monotonic time as of which every confirmable entry is applied, or {@link #NEVER}. */
     public long getCurrentAsOfNs() {
         return freshness.getCurrentAsOfNs();
@@ -128,6 +142,11 @@ public final class LearnerLog implements Agent, LinkHandler {
 
     public long getDurableIndex() {
         return log.getDurableIndex();
+    }
+
+    /** Returns the last entry of the current snapshot, or 0. */
+    public long getSnapshotIndex() {
+        return log.getSnapshot().index();
     }
 
     public long getLastTerm() {
@@ -178,7 +197,7 @@ public final class LearnerLog implements Agent, LinkHandler {
         }
         followSource(nowNs);
         snapshots.setRecovering(freshness.getCurrentAsOfNs() < nowNs - MAX_LAG_NS);
-        snapshots.doWork(Long.MAX_VALUE, server.isServing(nowNs), /* hasTurn= */ true);
+        snapshots.doWork(Long.MAX_VALUE, server.isServing(nowNs), checkSnapshotTurn(nowNs));
         installer.doWork(nowNs);
         repair.doWork(ReplicatedLog.NO_NODE, nowNs);
         return workCount;
@@ -237,6 +256,13 @@ public final class LearnerLog implements Agent, LinkHandler {
         installer.onLinkClosed(member);
         repair.onLinkReset(member);
         subscribedMember = subscribedMember == member ? ReplicatedLog.NO_NODE : subscribedMember;
+    }
+
+    private boolean checkSnapshotTurn(long nowNs) {
+        if (!snapshots.isSnapshotDue()) {
+            snapshotDueSinceNs = nowNs;
+        }
+        return !isEngineBusy || getCurrentAsOfNs() == NEVER || nowNs - snapshotDueSinceNs >= MAX_SNAPSHOT_DELAY_NS;
     }
 
     private void followSource(long nowNs) {

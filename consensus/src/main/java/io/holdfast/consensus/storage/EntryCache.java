@@ -85,6 +85,11 @@ final class EntryCache {
                         && endPosition - getPosition(index) < ring.capacity() / 4);
     }
 
+    /** Returns how much of the ring the entries from {@code index} on take. The cache must hold that entry. */
+    long countBytesFrom(long index) {
+        return endPosition - getPosition(index);
+    }
+
     private long getPosition(long index) {
         return positions[toSlot(index)];
     }

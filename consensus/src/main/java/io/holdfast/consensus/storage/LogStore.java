@@ -42,6 +42,7 @@ public final class LogStore {
     private boolean isHardStateInFlight;
     private boolean isSuspended;
     private long writeStartNs;
+    private long writeIntervalNs;
     private LongConsumer writeListener = _ -> {};
     private @Nullable String loss;
     private @Nullable Repair pendingRepair;
@@ -207,6 +208,10 @@ public final class LogStore {
         if (writer.isBusy() || isSuspended || (pendingRepair == null && (!hasChanged || isAwaitingRepair()))) {
             return;
         }
+        if (isWriteDeferred()) {
+            environment.requestWakeUp(writeStartNs + writeIntervalNs);
+            return;
+        }
         writer.skipTo(minWritePosition);
         // A blank block always follows the last batch, as the proof that no later one was lost.
         if (writer.getPosition() + limits.getMaxBatchBytes() >= allocator.getAllocatedPosition()) {
@@ -222,6 +227,20 @@ public final class LogStore {
                 Math.min(commitIndex, submittedIndex),
                 submittedIndex,
                 index.getTerm(submittedIndex));
+    }
+
+    /** Makes new entries wait until {@code intervalNs} after the previous write, or until they fill half a batch. */
+    public void setWriteIntervalNs(long intervalNs) {
+        writeIntervalNs = intervalNs;
+        writeStartNs = environment.getClock().getNanoTime();
+    }
+
+    private boolean isWriteDeferred() {
+        return writeIntervalNs > 0
+                && pendingRepair == null
+                && !isHardStateDirty
+                && cache.countBytesFrom(submittedIndex + 1) < limits.maxEntryLength()
+                && environment.getClock().getNanoTime() - writeStartNs < writeIntervalNs;
     }
 
     /** Fills the next batch, and returns the term of the entry before its first. */

@@ -127,6 +127,23 @@ class LearnerLogTest {
     }
 
     @Test
+    void postponesSnapshotWhileItsEngineIsBusyButForAtMostOneMinute() {
+        startCluster(3);
+        learner.log.setEngineBusy(true);
+        cluster.runFor(500 * MS);
+        long firstIndex = learner.log.getSnapshotIndex();
+        cluster.runFor(2000 * MS);
+        assertThat(learner.log.getSnapshotIndex()).isEqualTo(firstIndex);
+        assertThat(cluster.getLog(0).getSnapshotIndex()).isGreaterThan(firstIndex + 1000);
+
+        cluster.setLoadIntervalNs(0);
+        cluster.runFor(55_000 * MS);
+        assertThat(learner.log.getSnapshotIndex()).isEqualTo(firstIndex);
+        cluster.runFor(5000 * MS);
+        assertThat(learner.log.getSnapshotIndex()).isGreaterThan(firstIndex);
+    }
+
+    @Test
     void completesDownloadThatOutlastsSeveralSnapshotsOfItsSource() {
         startCluster(3);
         learner.node.kill();

@@ -19,6 +19,7 @@ import io.holdfast.matcher.MatcherLinks;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.matcher.archive.ArchiveService;
 import io.holdfast.matcher.log.MemberLinks;
+import io.holdfast.matcher.log.UtilizationMeter;
 import io.holdfast.matcher.operator.LearnerOperatorService;
 import io.holdfast.matcher.quarantine.QuarantineGuard;
 import io.holdfast.matcher.quarantine.QuarantineRequests;
@@ -56,6 +57,11 @@ public final class LearnerNode implements Agent {
     /** A learner whose state is older is shown as recovering. */
     private static final long MAX_STALENESS_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Above this share of the time in the engine, a snapshot makes the feeds lag. See journal/measurements/market-data.md. */
+    private static final int MAX_SNAPSHOT_UTILIZATION_PERCENT = 40;
+
+    private static final long UTILIZATION_PERIOD_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final Metrics metrics = new Metrics();
     private final MetricSamplers samplers = new MetricSamplers(metrics);
     private final LearnerFeeds feeds;
@@ -67,6 +73,7 @@ public final class LearnerNode implements Agent {
     private final RecordExchange recordExchange;
     private final ArchiveService archive;
     private final LinkTransport transport;
+    private final UtilizationMeter utilization;
 
     /** Opens the data directory and binds the admin port. {@code replicaDecorator} lets a test observe the applied entries. */
     public LearnerNode(
@@ -116,6 +123,8 @@ public final class LearnerNode implements Agent {
                 environment::stopNode,
                 log::requestStateReplacement);
         archive = new ArchiveService(config, matcherCount, binding::getRetiredSet, environment, engine, replica);
+        utilization = new UtilizationMeter(
+                UTILIZATION_PERIOD_NS, environment.getClock().getNanoTime());
         addMetrics(environment.getClock());
 
         MatcherLinks services = new MatcherLinks();
@@ -177,6 +186,8 @@ public final class LearnerNode implements Agent {
 
     @Override
     public int doWork(long nowNs) {
+        utilization.addSample(engine.getApplyTimeNs(), nowNs);
+        log.setEngineBusy(utilization.getPercent() > MAX_SNAPSHOT_UTILIZATION_PERCENT);
         int workCount = transport.doWork(nowNs) + log.doWork(nowNs);
         quarantine.pollTimer(nowNs);
         if (quarantine.isStopped()) {

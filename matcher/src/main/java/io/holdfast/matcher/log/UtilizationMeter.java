@@ -1,26 +1,26 @@
 package io.holdfast.matcher.log;
 
 /** Turns a total of busy time into its recent share of all time, as an exponential moving average. */
-final class UtilizationMeter {
+public final class UtilizationMeter {
     private final long periodNs;
     private long sampleNs;
     private long sampleBusyNs;
     private double utilization;
 
-    UtilizationMeter(long periodNs, long nowNs) {
+    public UtilizationMeter(long periodNs, long nowNs) {
         this.periodNs = periodNs;
         sampleNs = nowNs;
     }
 
     /** The busy time of a long step is added only at its end, so one sample may exceed its interval. */
-    void addSample(long totalBusyNs, long nowNs) {
+    public void addSample(long totalBusyNs, long nowNs) {
         long intervalNs = nowNs - sampleNs;
         utilization = (utilization * periodNs + (totalBusyNs - sampleBusyNs)) / (periodNs + intervalNs);
         sampleNs = nowNs;
         sampleBusyNs = totalBusyNs;
     }
 
-    int getPercent() {
+    public int getPercent() {
         return Math.clamp(Math.round(100 * utilization), 0, 100);
     }
 }
