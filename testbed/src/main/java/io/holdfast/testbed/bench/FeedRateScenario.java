@@ -1,10 +1,8 @@
 package io.holdfast.testbed.bench;
 
-import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.loadgen.feed.SubscriberFleet;
 import io.holdfast.node.local.LocalCluster;
-import io.holdfast.node.warmup.WarmUpThread;
 import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.TemporaryCluster;
 import io.holdfast.testbed.driver.MatcherLoad;
@@ -20,6 +18,9 @@ final class FeedRateScenario {
     private static final Duration FAULT_PHASE_TIME = Duration.ofSeconds(2);
     private static final Duration SNAPSHOT_PHASE_TIME = Duration.ofSeconds(4);
     private static final Duration FAULT_DELAY = Duration.ofMillis(500);
+
+    /** A burst has the requests that the load sends in this time. */
+    private static final Duration BURST_LOAD_TIME = Duration.ofSeconds(7);
 
     private final BenchOptions options;
     private final TemporaryCluster cluster;
@@ -51,38 +52,64 @@ final class FeedRateScenario {
         load.placeRestingOrders(options.testbed.getRestingOrderCount(), TemporaryCluster.RECOVERY_TIMEOUT);
         cluster.listMatchers().forEach(cluster::waitUntilCaughtUp);
         load.runPhase(options.testbed.getRate(), options.warmUp);
-        measureOrders(figures.createGroup("without_learners"));
+        Figures baseline = figures.createGroup("without_learners");
+        double baselineP99Ms = measureOrders(baseline);
+        double baselineRate = measureBurst(baseline);
 
         startLearner(FIRST_LEARNER);
-        measureSteadyFeeds(figures.createGroup("steady"));
+        measureSteadyFeeds(figures.createGroup("steady"), baselineP99Ms);
+        measureBurstWithFeeds(figures.createGroup("burst"), baselineRate);
         startLearner(NodeId.ofLearner(1));
         measureFaults(figures.createGroup("faults"));
     }
 
-    private void measureSteadyFeeds(Figures figures) {
-        try (RunningSubscribers subscribers =
-                new RunningSubscribers(cluster, MarketDataScenario.planSubscribers(nodes))) {
+    private RunningSubscribers startSubscribers() {
+        return new RunningSubscribers(cluster, MarketDataScenario.planSubscribers(nodes));
+    }
+
+    private void measureSteadyFeeds(Figures figures, double baselineP99Ms) {
+        try (RunningSubscribers subscribers = startSubscribers()) {
             subscribers.waitUntilSubscribed();
             load.runPhase(options.testbed.getRate(), options.warmUp);
             subscribers.startTiming();
-            measureOrders(figures);
+            MarketDataScenario.addLatencyCost(figures, measureOrders(figures), baselineP99Ms);
             subscribers.finishRun(figures, countOpenOrders());
             MarketDataScenario.addFeedFigures(figures, subscribers.getFleet().getStatistics());
         }
     }
 
-    private void measureOrders(Figures figures) {
+    /** The learner may fall behind, and its subscribers may then need a snapshot. */
+    private void measureBurstWithFeeds(Figures figures, double baselineRate) {
+        try (RunningSubscribers subscribers = startSubscribers()) {
+            subscribers.waitUntilSubscribed();
+            figures.addFigure("rate_cost_percent", 100 * (1 - measureBurst(figures) / baselineRate), Target.atMost(5));
+            subscribers.finishRun(figures, countOpenOrders());
+        }
+    }
+
+    /** Returns the requests per second of a burst that is sent as fast as the matchers take it. */
+    private double measureBurst(Figures figures) {
+        long requestCount = options.testbed.getRate() * BURST_LOAD_TIME.toSeconds();
+        long startNs = System.nanoTime();
+        load.runBurst(requestCount, /* refusals= */ null, TemporaryCluster.RECOVERY_TIMEOUT);
+        double rate = Math.rint(requestCount * 1e9 / (System.nanoTime() - startNs));
+        figures.addFigure("highest_rate_per_s", rate);
+        return rate;
+    }
+
+    /** Returns the p99 in milliseconds. */
+    private double measureOrders(Figures figures) {
         PhaseResult result = load.runPhase(options.testbed.getRate(), options.duration);
         if (result.isOverloaded()) {
             figures.markInvalid("the matchers are overloaded");
         }
         figures.addFigure("order_p50_ms", result.getLatencyMs(50));
         figures.addFigure("order_p99_ms", result.getLatencyMs(99));
+        return result.getLatencyMs(99);
     }
 
     private void measureFaults(Figures figures) {
-        try (RunningSubscribers subscribers =
-                new RunningSubscribers(cluster, MarketDataScenario.planSubscribers(nodes))) {
+        try (RunningSubscribers subscribers = startSubscribers()) {
             subscribers.waitUntilSubscribed();
             load.runPhase(options.testbed.getRate(), FAULT_PHASE_TIME);
             subscribers.startTiming();
@@ -128,16 +155,9 @@ final class FeedRateScenario {
         figures.addFigure("silence_ms", fleet.pollMaxSilenceNs() / 1e6);
     }
 
-    /** Under load its warm-up would last into the measurement. */
     private void startLearner(NodeId learner) {
         cluster.startNode(learner);
-        if (!Polling.waitUntil(
-                () -> nodes.getClient().queryNode(learner).isServing()
-                        && !WarmUpThread.isMatcherWarmingUp(nodes.getConfig(), cluster.readLog(learner)),
-                TemporaryCluster.RECOVERY_TIMEOUT)) {
-            throw new CommandException(
-                    learner + " has not caught up after " + TemporaryCluster.RECOVERY_TIMEOUT.toSeconds() + " s");
-        }
+        MarketDataScenario.waitForWarmUp(cluster, learner);
     }
 
     /** The last fills can still be on their way when the last response arrives. */

@@ -16,6 +16,7 @@ import io.holdfast.loadgen.options.Misbehavior;
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.marketdata.client.FeedClient;
 import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.warmup.WarmUpThread;
 import io.holdfast.platform.EventLoop;
 import io.holdfast.platform.NodeId;
 import io.holdfast.testbed.TemporaryCluster;
@@ -51,7 +52,7 @@ final class MarketDataScenario {
     }
 
     private static void measureFeeds(Bench bench, Figures figures, double baselineP99Us) {
-        bench.replaceCluster(1, _ -> {});
+        waitForWarmUp(bench.replaceCluster(1, _ -> {}), NodeId.ofLearner(0));
         Measurement measurement =
                 bench.measureLoad(figures, addSubscribers(bench, bench.planLoad(bench.options.duration)), steps -> {
                     steps.waitUntilLoadEnds();
@@ -60,7 +61,23 @@ final class MarketDataScenario {
                 });
         long p99Us = measurement.result().latency().p99Us();
         figures.addFigure("order_p99_ms", p99Us / 1e3);
-        figures.addFigure("order_p99_cost_percent", 100 * (p99Us / baselineP99Us - 1), Target.atMost(5));
+        addLatencyCost(figures, (double) p99Us, baselineP99Us);
+    }
+
+    static void addLatencyCost(Figures figures, double p99, double baselineP99) {
+        figures.addFigure("order_p99_cost_percent", 100 * (p99 / baselineP99 - 1), Target.atMost(5));
+    }
+
+    /** Under load the warm-up of {@code learner} would last into the measurement. */
+    static void waitForWarmUp(TemporaryCluster cluster, NodeId learner) {
+        LocalCluster nodes = cluster.getNodes();
+        if (!Polling.waitUntil(
+                () -> nodes.getClient().queryNode(learner).isServing()
+                        && !WarmUpThread.isMatcherWarmingUp(nodes.getConfig(), cluster.readLog(learner)),
+                TemporaryCluster.RECOVERY_TIMEOUT)) {
+            throw new CommandException(
+                    learner + " has not caught up after " + TemporaryCluster.RECOVERY_TIMEOUT.toSeconds() + " s");
+        }
     }
 
     static void addFeedFigures(Figures figures, FeedStatistics statistics) {
