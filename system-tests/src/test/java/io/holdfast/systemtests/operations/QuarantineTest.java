@@ -13,16 +13,20 @@ import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.node.local.Launcher;
 import io.holdfast.node.local.LocalCluster;
+import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.DefectAgent;
 import io.holdfast.systemtests.fixture.FixClient;
 import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
+import io.holdfast.systemtests.fixture.TestSession;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/quarantine.md on processes in which a Java agent has planted defects. A start without it is a corrected build. */
 class QuarantineTest {
@@ -178,6 +182,69 @@ class QuarantineTest {
             cluster.startAllNodes();
             broker.logOnWithReset(cluster.getFixAddress(0));
             queryStatus(broker, "FAILING").assertFields("39=8|103=99");
+        }
+    }
+
+    @Test
+    void promotionAndRestoreKeepTheQuarantineOfCancel(@TempDir Path backup) {
+        TestSession session;
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            session = broker.getSession();
+            broker.expectResponse(formatBuy("BAD", symbol, DefectAgent.THROWING_CANCEL_QUANTITY, "5"), "150=0");
+            broker.sendMessage(formatCancel("CANCEL", "BAD", symbol));
+            runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "CANCEL"))
+                    .assertExitCode(0);
+            receiveOutcome(broker).assertFields("35=9|102=99");
+        }
+        long commitIndex = nodes.getClient().queryLeader().commitIndex();
+        waitUntil(
+                "the learner's copy", () -> nodes.getClient().queryNode(LEARNER).appliedIndex() >= commitIndex);
+        runCommand(cluster, "backup", "--to=" + backup).assertExitCode(0);
+        nodes.getConfig().listNodes().stream()
+                .filter(node -> !node.equals(LEARNER))
+                .forEach(nodes::wipeNode);
+
+        try (PortReservation sparePorts = PortReservation.reservePorts(1)) {
+            runCommand(cluster, "init-standby", "--matchers=1", "--base-port=" + sparePorts.getBasePort())
+                    .assertExitCode(0);
+            try (LocalCluster spare = new LocalCluster(cluster.getDirectory().resolve("standby"))) {
+                try {
+                    runCommand(cluster, "promote-standby", "learner-0", "--accept-data-loss")
+                            .assertExitCode(0);
+                    assertQuarantineLastsUntilInstrumentResumes(spare, session);
+                } finally {
+                    spare.killAll();
+                }
+            }
+        }
+
+        nodes.wipeNode(LEARNER);
+        Path dataDirectory = nodes.getDataDirectory(NodeId.ofMatcher(0));
+        runCommand(cluster, "restore", "--from=" + backup, "--node=matcher-0", "--data-dir=" + dataDirectory)
+                .assertExitCode(0);
+        nodes.startAll();
+        TestCluster.waitForRecoveringMatchers(nodes);
+        runCommand(cluster, "force-recovery", "--accept-data-loss").assertExitCode(0);
+        cluster.startAllNodes();
+        assertQuarantineLastsUntilInstrumentResumes(nodes, session);
+    }
+
+    private void assertQuarantineLastsUntilInstrumentResumes(LocalCluster recovered, TestSession session) {
+        runCommand(recovered, "apply-config").assertExitCode(0);
+        runCommand(recovered, "resume").assertExitCode(0);
+        try (FixClient broker = new FixClient(session)) {
+            broker.logOnWithReset(recovered.getConfig().gateways().getFirst().getFixAddress());
+            broker.sendMessage(formatCancel("RETRY", "BAD", symbol));
+            Stream.generate(() -> broker.receiveMessage().orElseThrow())
+                    .filter(message -> !message.hasFields("97=Y"))
+                    .findFirst()
+                    .orElseThrow()
+                    .assertFields("35=9|11=RETRY|39=0|102=99");
+            broker.expectResponse(formatBuy("HALTED", symbol, 10, "5"), "150=8|103=2");
+            broker.expectResponse(formatBuy("OTHER", otherSymbol, 10, "5"), "150=0");
+
+            runCommand(recovered, "instruments", "resume", symbol).assertExitCode(0);
+            broker.expectResponse(formatCancel("CORRECTED", "BAD", symbol), "150=4");
         }
     }
 
