@@ -484,12 +484,18 @@ class ReportRepairTest {
             flooder.logOn(PRIMARY);
             for (int round = 0; round < 4; round++) {
                 flooder.sendOrders(1);
-                fixture.applyRequests(
-                        PRIMARY,
-                        IntStream.range(0, 600)
-                                .mapToObj(index -> flooder.createRequest(
-                                        index % 2 == 0 ? RequestType.STATUS : RequestType.CANCEL, TestSession.BUY, 1))
-                                .toArray(byte[][]::new));
+                for (int part = 0; part < 4; part++) {
+                    fixture.applyRequests(
+                            PRIMARY,
+                            IntStream.range(0, 150)
+                                    .mapToObj(index -> flooder.createRequest(
+                                            index % 2 == 0 ? RequestType.STATUS : RequestType.CANCEL,
+                                            TestSession.BUY,
+                                            1))
+                                    .toArray(byte[][]::new));
+                    // So most compacted segments retain a record, wherever their boundaries fall.
+                    busy.sendOrders(2, TestSession.SELL, 2);
+                }
                 busy.sendOrders(100, TestSession.SELL, 2);
             }
             flooder.close(2404, 2403);
