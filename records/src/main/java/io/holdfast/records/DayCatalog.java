@@ -117,7 +117,8 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes 
             throw new CommandException(
                     CommandException.REFUSED,
                     "there is no closed day on " + date + "; the archive "
-                            + (dates.isEmpty() ? "is empty" : "reaches from " + dates.first() + " to " + dates.last()));
+                            + (dates.isEmpty() ? "is empty" : "reaches from " + dates.first() + " to " + dates.last())
+                            + ". Without --date, 'export trades' and 'audit' read the open day");
         }
         for (int index = 1; index < days.size(); index++) {
             ArchiveFile previous = days.get(index - 1);

@@ -110,6 +110,7 @@ final class PhaseCommand extends AdminCommand {
 
     private void printResult(int instrumentCount, long remainingAuctionCount) {
         String name = phase.name().toLowerCase(Locale.ROOT);
+        Row row = new Row().addValue("phase", name).addValue("instruments", instrumentCount);
         output.printResult(
                 "The phase of " + instrumentCount + (instrumentCount == 1 ? " instrument" : " instruments") + " is "
                         + name
@@ -117,10 +118,7 @@ final class PhaseCommand extends AdminCommand {
                                 ? "."
                                 : ", but " + remainingAuctionCount
                                         + " remain in an auction. Nothing uncrosses while the venue is closed."),
-                new Row()
-                        .addValue("phase", name)
-                        .addValue("instruments", instrumentCount)
-                        .addValue("remaining_auctions", remainingAuctionCount));
+                phase == Phase.CONTINUOUS ? row.addValue("remaining_auctions", remainingAuctionCount) : row);
     }
 
     static void saveHalts(ClusterFile file, List<InstrumentDefinition> instruments, boolean isHalted) {
