@@ -471,6 +471,7 @@ One bug each: its symptom, cause, fix and test.
 - [The reserve for cancels restricted a firm that held a fifth of the disk budget](bugs/bug-reserve-restricts-light-firm.md)
 - [One firm's reserves took a budget from 85% to 95%](bugs/bug-reserves-exhaust-the-budget.md)
 - [Failed Logons after a scheduled reset reached the old numbers](bugs/bug-reset-refused-after-failed-logons.md)
+- [A restarted leader waits for a closed session's requests (open)](bugs/bug-restarted-leader-waits-for-closed-session.md)
 - [Cancel-on-disconnect never fired after a restore from before a retirement](bugs/bug-restore-across-retirement.md)
 - [After a restore from before `add-gateway`, held cancels missed the backup gateway](bugs/bug-restore-forgets-added-gateway.md)
 - [`apply-config` refused a rekey that the restore of a version 3 backup had lost](bugs/bug-restore-refuses-lost-rekey.md)

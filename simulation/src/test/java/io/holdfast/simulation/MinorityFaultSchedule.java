@@ -8,10 +8,13 @@ import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
+import io.holdfast.protocol.Deadlines;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -61,6 +64,9 @@ final class MinorityFaultSchedule {
     private final FaultInjector injector;
     private final NavigableMap<Long, FaultType> faultsByTime = new TreeMap<>();
 
+    /** When a member of the majority was killed, which leaves no healthy majority until it is back. */
+    private final NavigableSet<Long> restartTimesNs = new TreeSet<>();
+
     MinorityFaultSchedule(Simulation simulation, RandomGenerator random) {
         this.simulation = simulation;
         this.random = random;
@@ -106,6 +112,7 @@ final class MinorityFaultSchedule {
                 cluster.findLeader().filter(majority::contains).orElse(Draws.drawValue(random, majority));
         simulation.report.printTrace(() -> "FAULT restart of the healthy " + matcher.id);
         simulation.markGatewayLoss("restart");
+        restartTimesNs.add(simulation.getBrokerTimeNs());
         matcher.node.kill();
         matcher.startIfStopped();
         if (!simulation.simulator.runUntil(matcher::isServing, RESTART_TIMEOUT_NS)) {
@@ -127,11 +134,20 @@ final class MinorityFaultSchedule {
                             && !(hasLargeAudit && isAuditStatusRequest(history, event.getLink())));
             Map.Entry<Long, FaultType> fault =
                     isLate && !event.hasFlag(Event.POSS_DUP) ? faultsByTime.floorEntry(event.getTimeNs()) : null;
-            if (fault != null && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS) {
+            if (fault != null
+                    && event.getTimeNs() - fault.getKey() < FAULT_INTERVAL_NS
+                    && !isDelayedByRestart(history, event)) {
                 simulation.report.addFailure("late response with a healthy majority, after %s: %s %s"
                         .formatted(fault.getValue(), history.getProfile().name(), event));
             }
         }
+    }
+
+    /** A request from the first half second of a restart may get its late response only after the next fault has begun. */
+    private boolean isDelayedByRestart(SessionHistory history, Event response) {
+        long sentNs = history.getEvent(response.getLink(), new Event()).getTimeNs();
+        Long restartNs = restartTimesNs.floor(sentNs);
+        return restartNs != null && sentNs - restartNs < Deadlines.MAX_RESPONSE_TIME_NS - FAULT_INTERVAL_NS;
     }
 
     private long countAuditStatusRequests(String firm) {
