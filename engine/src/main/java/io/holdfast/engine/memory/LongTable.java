@@ -52,6 +52,13 @@ public class LongTable extends RegionView {
         prefetchLine(toAddress(row, 0), queue);
     }
 
+    /** Queues what {@link #getSparseFlag} reads. */
+    public final void prefetchSparseRow(long row, PrefetchQueue queue) {
+        if (isChunkAllocated(toAddress(row, 0))) {
+            prefetchRow(row, queue);
+        }
+    }
+
     public void prefetchRows(int[] rows, int rowCount, PrefetchQueue queue) {
         prefetchLines(rows, rowCount, rowSize, queue);
     }

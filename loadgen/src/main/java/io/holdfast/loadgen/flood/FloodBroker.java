@@ -21,6 +21,9 @@ public final class FloodBroker implements Agent {
     private static final long FAILED_LOGON_DELAY_NS = 100_000_000L;
     private static final long HEARTBEAT_INTERVAL_NS = 60_000_000_000L;
 
+    /** Of unanswered requests. A longer queue would be shed, and the preparation would wait for ever for their answers. */
+    private static final int PREPARATION_WINDOW = 1000;
+
     private final Network network;
     private final Clock clock;
     private final Plan plan;
@@ -150,7 +153,10 @@ public final class FloodBroker implements Agent {
         Step step = steps.get(stepIndex);
         long epochNs = clock.getEpochNanos();
         int workCount = 0;
-        for (; stepRequestCount < step.requestCount() && isLoggedOn && target.hasOutputCapacity(); stepRequestCount++) {
+        long endCount = stage == Stage.PREPARING
+                ? Math.min(step.requestCount(), roundAnswerCounts[step.answer().ordinal()] + PREPARATION_WINDOW)
+                : step.requestCount();
+        for (; stepRequestCount < endCount && isLoggedOn && target.hasOutputCapacity(); stepRequestCount++) {
             Request request = step.request();
             request.writeBody(
                     target.beginMessage(request.msgType, epochNs),

@@ -65,6 +65,7 @@ public final class ClOrdIdMover {
     }
 
     public void prefetchEntry(EvictedClOrdId evicted, PrefetchQueue queue) {
+        positions.prefetchStoredPosition(evicted.handle, queue);
         if (!clOrdIds.isSoleUse(evicted.handle)) {
             index.lockIndex().prefetchHomeBucket((int) evicted.hash, queue);
         }

@@ -81,7 +81,7 @@ public final class RequestPositions {
         target.position = 0;
         if (positions.getSparseFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
             target.position = positions.getValue(clOrdId / HANDLES_PER_TEXT, 0);
-            target.excessSeqNum = excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0);
+            target.excessSeqNum = hasExcessSeqNum(clOrdId) ? excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0) : 0;
             removeClOrdId(clOrdId);
         }
     }
@@ -96,7 +96,7 @@ public final class RequestPositions {
     }
 
     void removeClOrdId(int clOrdId) {
-        if (excessSeqNums.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
+        if (hasExcessSeqNum(clOrdId)) {
             excessSeqNums.setValue(clOrdId / HANDLES_PER_TEXT, 0, 0);
         }
         if (positions.getFlag(clOrdId / HANDLES_PER_TEXT, 0)) {
@@ -137,6 +137,10 @@ public final class RequestPositions {
                 && getSeqNum(position) + excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0) == request.sentSeqNum;
     }
 
+    private boolean hasExcessSeqNum(int clOrdId) {
+        return excessSeqNums.getSparseFlag(clOrdId / HANDLES_PER_TEXT, 0);
+    }
+
     private boolean isOneNumbering(Request request, long position) {
         return Math.min(position >>> EPOCH_SHIFT, computePosition(request) >>> EPOCH_SHIFT)
                 > sessions.getValue(request.sessionId, RESET_EPOCH);
@@ -155,6 +159,11 @@ public final class RequestPositions {
     /** A held request reads the position of the ClOrdID that it names. */
     public void prefetchPosition(int clOrdId, PrefetchQueue queue) {
         positions.prefetchRow(clOrdId / HANDLES_PER_TEXT, queue);
+    }
+
+    /** Like {@link #prefetchPosition}, for {@link #takePosition}, which reads no part of the table that was never written. */
+    void prefetchStoredPosition(int clOrdId, PrefetchQueue queue) {
+        positions.prefetchSparseRow(clOrdId / HANDLES_PER_TEXT, queue);
     }
 
     private static long computePosition(Request request) {

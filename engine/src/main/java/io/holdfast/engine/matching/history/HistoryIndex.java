@@ -81,9 +81,9 @@ final class HistoryIndex {
     /** Replaces {@code target} by the records that may hold the key, in the same order on every replica. */
     void findRecords(long hash, IntArrayList target) {
         target.clear();
-        stage.lockIndex();
-        keys.findRecords(hash, target);
-        if (!target.isEmpty()) {
+        if (stage.lookUpEvictedKey(hash)) {
+            stage.lockIndex();
+            keys.findRecords(hash, target);
             target.removeIfInt(tables::isRestored);
             target.sort(null);
         }

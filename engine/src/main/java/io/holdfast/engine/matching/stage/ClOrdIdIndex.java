@@ -1,6 +1,7 @@
 package io.holdfast.engine.matching.stage;
 
 import io.holdfast.engine.matching.table.HashIndex;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,19 @@ public final class ClOrdIdIndex {
                 || !areCandidatesValid(resolvedChangeCount, resolvedInvalidationCount)
                 || ((clOrdIdCandidates != 0 || hasRecentInsertion((int) longHash))
                         && keyWriter.mayHaveAdded(resolvedKeyCount, longHash));
+    }
+
+    /** Like {@link #mayHaveEvicted}, for any key. It waits for a helper's step, but leaves the queued changes to the helper. */
+    public boolean lookUpEvictedKey(long longHash) {
+        if (!isLocked) {
+            stage.lock();
+        }
+        boolean isFound = Objects.requireNonNull(stage.evictedKeys).mayContain(longHash)
+                || keyWriter.mayHaveAdded(stage.keyQueue.getDrainedCount(), longHash);
+        if (!isLocked) {
+            stage.unlock();
+        }
+        return isFound;
     }
 
     /** Returns the only handle that was added with {@code hash} and satisfies {@code hasKey}, or 0. */
