@@ -13,6 +13,8 @@ import io.holdfast.loadgen.options.RequestMix;
 import io.holdfast.loadgen.options.TrafficShape;
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
+import io.holdfast.matcher.MatcherOptions;
+import io.holdfast.matcher.delivery.DeliveryLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -38,11 +40,18 @@ final class OverloadRun {
     final Simulation simulation;
 
     OverloadRun(Duration duration) {
-        this(duration, SESSION_COUNT, OverloadRun::getFirmIndex, HOT_SESSION_SHARE, /* restingOrderCount= */ 2000);
+        this(
+                duration,
+                DeliveryLimits.DEFAULT,
+                SESSION_COUNT,
+                OverloadRun::getFirmIndex,
+                HOT_SESSION_SHARE,
+                /* restingOrderCount= */ 2000);
     }
 
     OverloadRun(
             Duration duration,
+            DeliveryLimits limits,
             int sessionCount,
             IntUnaryOperator firmIndexes,
             double hotSessionShare,
@@ -54,7 +63,14 @@ final class OverloadRun {
                                 .mapToObj(index -> createSession(index, firmIndexes.applyAsInt(index)))
                                 .toList(),
                         ClusterPlan.createInstruments(20));
-        ClusterPlan plan = Scenarios.createPlan(config);
+        ClusterPlan base = Scenarios.createPlan(config);
+        MatcherOptions options = base.matcherOptions();
+        ClusterPlan plan = new ClusterPlan(
+                config,
+                base.machines(),
+                new MatcherOptions(
+                        options.engineConfig(), options.logSizes(), options.linkOptions(), limits, options.threading()),
+                base.maxInFlightCount());
         LoadOptions load = LoadOptions.builder(plan.createVenue())
                 .setSeed(SEED)
                 .setRate(CAPACITY / 2.0)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
+import io.holdfast.matcher.delivery.DeliveryLimits;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
@@ -58,6 +59,7 @@ class OverloadScenarioTest {
     void acceptsMostOfTheCapacityFromManySlowSessions() {
         OverloadRun slowRun = new OverloadRun(
                 Duration.ofSeconds(20),
+                DeliveryLimits.DEFAULT,
                 /* sessionCount= */ 400,
                 index -> index / 10,
                 /* hotSessionShare= */ 0,
@@ -73,6 +75,35 @@ class OverloadScenarioTest {
         assertThat(all.getCancelLatency().p99Us()).isBetween(1L, MAX_P99_US);
         assertThat(slowRun.summarizeLightFirms(windows.getFirst()).getRefusedCount())
                 .isZero();
+    }
+
+    /** The total window is as small for this capacity as the default one is for the venue's. */
+    @Test
+    void letsTheBusiestGatewayExceedAnEqualShareOfTheByteWindow() {
+        DeliveryLimits defaults = DeliveryLimits.DEFAULT;
+        OverloadRun limitedRun = new OverloadRun(
+                Duration.ofSeconds(20),
+                new DeliveryLimits(
+                        defaults.maxWindowBytes(),
+                        /* totalWindowBytes= */ 64 * 1024,
+                        defaults.reportQueueBytes(),
+                        defaults.bulkStepBytes(),
+                        defaults.bulkBytesPerSecond()),
+                /* sessionCount= */ 30,
+                index -> index,
+                /* hotSessionShare= */ 0.4,
+                /* restingOrderCount= */ 2 * CAPACITY);
+
+        limitedRun.runSteps(() -> {
+            limitedRun.offerLoad(1.7, ONSET_NS);
+            windows.add(limitedRun.offerLoad(1.7, SECOND_NS));
+        });
+
+        assertThat(limitedRun
+                        .summarizeAll(windows.getFirst())
+                        .getCancelLatency()
+                        .p99Us())
+                .isBetween(1L, 400_000L);
     }
 
     @Test
