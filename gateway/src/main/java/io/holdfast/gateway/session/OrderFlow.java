@@ -33,7 +33,9 @@ final class OrderFlow {
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
 
-    private static final int MAX_CANCEL_BACKLOG_COUNT = 1024;
+    /** The busiest session of a venue at three times its capacity sends fewer until their notices are due. */
+    private static final int MAX_CANCEL_BACKLOG_COUNT = 8192;
+
     private static final long MAX_CANCEL_BACKLOG_NS = 500_000_000L;
     private static final int WAIT_DECAY_DIVISOR = 8;
     /** A busy gateway's recovery takes up to a third of the outage. A request that could not wait for its end is refused before it. */
