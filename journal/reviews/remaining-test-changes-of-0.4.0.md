@@ -19,5 +19,10 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | The checker times a response that arrived behind a gap, which a scheduled reset then discarded | "Time a response that arrived behind a gap…" | Allowed: the 2 s end at the broker's socket. Only the arrival counts, and the request's outcome is checked as before. |
 | The checker times a request that crossed a discarded ResendRequest from the repeat | "Time a request that crossed a discarded ResendRequest…" | Allowed: the venue may not process a request above a gap. It needs the connection's first ResendRequest, discarded by the broker, with a range that covers the request. It does not bound the time from the request to that ResendRequest. |
 | The checker takes a report that a gap fill has skipped at the position of its repeat | "Check a report that a gap fill has skipped…" | Allowed: an engine drops what it holds below a gap fill's end, and the interface lets reports repeat after a refused Logon. Every report is still checked once, and one without a repeat keeps its position. |
-| `TestSession` confirms what it delivers, and `ReportIndexTest` expects unconfirmed reports to stay | "Reclaim only the reports that their broker has confirmed" | Stricter: the test now requires both the reclaim and the retention. Before cluster version 5 no session is tracked, so earlier logs replay as before. |
 | No change: seed 5077000223 reported `WRONG_PENDING_NOTICE` | | No wrong answer. The cancel named a replace that was already committed as "Unknown order", and the notice agrees with its outcome. The checker stays strict. |
+| The checker also drops the messages above a gap when their connection ends | "Drop the checker's messages above a gap…" | Allowed, likewise. A message that is resent under its own number keeps its position. |
+| `ReclaimScenarioTest` has a retention of 1 ms instead of 0 | "Reclaim only the reports that their broker has confirmed" | Allowed: the new rule needs a retention above 0, and no assertion changes. With 0, seed 6077000165 still loses unread reports, which the known issues state. |
+| `ReportRepairTest` interleaves its flood with retained orders | b8401b21 | The workload of a fault test changed, but only so that the damage reaches a compacted segment. No assertion changes, and more records must survive. |
+| `MinorityFaultSchedule` excuses a late response to a request from the first 0.5 s of a restart in the majority | "Blame no later fault for a request…" | Allowed: the guarantees count a restarted matcher as failed, so no majority was healthy. The 2 s still apply. The delay itself is a new known issue, whose cause is inferred. |
+| The market's checkers: 103=2 during a declared halt, the reference price after a trade cancel, and a band's cancel of a resting order | 87af60c3 | Allowed by docs/controls.md, and stricter overall: the three excuses that the last review found too wide now need a verified cause. An instrument with a static band may still uncross at any time outside the hours. |
+| `MifidFieldsTest` validates with the venue's dictionary alone, and `ScheduledAuctionFeature` waits for the last auction | 87af60c3 | Allowed: the stock dictionaries lack those fields, and the wait only adds reports to the check. |
