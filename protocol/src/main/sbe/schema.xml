@@ -859,6 +859,8 @@
     <field name="repeatedBeginSeqNum" id="73" type="int64" sinceVersion="5"
            description="After a refused Logon, the stored messages from this MsgSeqNum on have been numbered again"/>
     <field name="repeatedEndSeqNum" id="74" type="int64" sinceVersion="5" description="Where their new numbers begin, or 0"/>
+    <field name="refusalIndex" id="75" type="int64" sinceVersion="5"
+           description="A replica that has applied this entry has every ClOrdID of the session that has no report"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>
@@ -906,6 +908,7 @@
            description="The orders are as the session's reports through this index left them. Absent in release 0.1.0"/>
     <field name="lacksClOrdIds" id="7" type="Flag" sinceVersion="4"
            description="The replica cannot list finished orders and earlier ClOrdIDs yet"/>
+    <field name="appliedIndex" id="8" type="int64" sinceVersion="5" description="The replica's last entry"/>
     <data name="orders" id="5" type="Payload"
            description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that other ClOrdID, which is free for reuse if the reason is EXPIRED"/>
   </sbe:message>

@@ -245,8 +245,8 @@ final class BatchApplier {
         if (maxOrderId != HeldRequestTable.SETTLED && !wasDuplicate) {
             // The field is negative in a copy of schema version 2.
             long noticeOrderId = Math.max(0, held.orderId());
-            if (maxOrderId != Long.MAX_VALUE && Messages.isRefusedByGateway(request.refusal())) {
-                listener.onLateRefusal(request.sessionId());
+            if (Messages.isRefusedByGateway(request.refusal())) {
+                listener.onHeldRefusal(request.sessionId(), /* isLate= */ maxOrderId != Long.MAX_VALUE);
             }
             orderSessionId = request.sessionId();
             state.venue.recordOrderRequest();

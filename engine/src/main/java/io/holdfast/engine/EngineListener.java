@@ -30,8 +30,8 @@ public interface EngineListener extends SessionListener {
     /** Lets the listener load what these sessions' next reports need into the CPU cache. An ID may be invalid. */
     default void onReportsExpected(int[] sessionIds, int sessionCount) {}
 
-    /** A request that a gateway has refused arrives after a later Logon of its session. */
-    default void onLateRefusal(int sessionId) {}
+    /** A held request that a gateway has refused gets no report. With {@code isLate}, it arrives after a later Logon of its session. */
+    default void onHeldRefusal(int sessionId, boolean isLate) {}
 
     /** The day has closed, or log time has stepped back to before its start. Called before any later command is applied. */
     default void onDayStartChanged() {}

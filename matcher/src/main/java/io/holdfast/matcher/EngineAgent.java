@@ -7,6 +7,7 @@ import io.holdfast.admin.HistoryReplicator;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.GatewayBackups;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.ReplicatedLog;
@@ -20,6 +21,7 @@ import io.holdfast.matcher.channel.EngineProxy;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.delivery.GatewayInput;
 import io.holdfast.matcher.delivery.GatewayOutput;
+import io.holdfast.matcher.delivery.TakeoverAnnouncer;
 import io.holdfast.matcher.leader.LeaderTasks;
 import io.holdfast.matcher.operator.NodeControl;
 import io.holdfast.matcher.operator.OperatorService;
@@ -83,6 +85,7 @@ final class EngineAgent implements Agent {
     private final LeaderTasks leaderTasks;
     private final GatewayInput gatewayInput;
     private final GatewayOutput gatewayOutput;
+    private final TakeoverAnnouncer takeovers;
     private final HeldCopyService heldCopies;
     private final OperatorService operators;
     private final CommandRecorder commandRecorder;
@@ -174,6 +177,12 @@ final class EngineAgent implements Agent {
         archive = new ArchiveService(config, index, retiredSet, environment, engine, replica);
         leaderTasks.addArchiveTask(archive::getMajorityDayCount, archive::findDate, proposer);
         gatewayOutput = new GatewayOutput(gatewayCount, options.deliveryLimits(), environment, engine, replica);
+        takeovers = new TakeoverAnnouncer(
+                new GatewayBackups(config.gateways()),
+                engine,
+                liveness,
+                gatewayOutput,
+                environment.getClock().getNanoTime());
         NodeControl control = new NodeControl(matcherCount, replica, log, connections.addressBook());
         StatusReporter status = new StatusReporter(engine, replica, log, config.maxClusterVersion());
         status.addNoteSource(quarantine::findNote);
@@ -296,6 +305,7 @@ final class EngineAgent implements Agent {
         if (replica.isLeader()) {
             // Before the stalled links refill the entry, so that a saturated leader still runs its tasks.
             leaderTasks.pollTasks(nowNs);
+            takeovers.pollTimer(nowNs);
         }
         budgetMonitor.pollTimer(nowNs);
         workCount += clientBridge.doWork(nowNs) + memberBridge.doWork(nowNs);
@@ -415,8 +425,8 @@ final class EngineAgent implements Agent {
         }
 
         @Override
-        public void onLateRefusal(int sessionId) {
-            gatewayOutput.onLateRefusal(sessionId);
+        public void onHeldRefusal(int sessionId, boolean isLate) {
+            gatewayOutput.onHeldRefusal(sessionId, isLate);
         }
 
         @Override

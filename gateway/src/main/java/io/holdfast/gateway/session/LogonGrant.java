@@ -14,7 +14,6 @@ public record LogonGrant(
         long possResendReportIndex,
         long deliveredReportIndex,
         boolean deliveryUncertain,
-        boolean wasMoving,
         long nextInboundSeqNum,
         BitSet appliedSeqNums,
         boolean provisional,
@@ -25,7 +24,8 @@ public record LogonGrant(
         int epochFloor,
         long resetLogonSeqNum,
         long repeatedBeginSeqNum,
-        long repeatedEndSeqNum) {
+        long repeatedEndSeqNum,
+        long refusalIndex) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -38,7 +38,6 @@ public record LogonGrant(
                 state.possResendReportIndex(),
                 state.deliveredReportIndex(),
                 state.deliveryUncertain() == Flag.TRUE,
-                state.wasMoving() == Flag.TRUE,
                 state.nextInboundSeqNum(),
                 BitSet.valueOf(appliedSeqNums),
                 state.provisional() == Flag.TRUE,
@@ -49,7 +48,9 @@ public record LogonGrant(
                 Math.max(0, state.epochFloor()),
                 Math.max(0, state.resetLogonSeqNum()),
                 Math.max(0, state.repeatedBeginSeqNum()),
-                Math.max(0, state.repeatedEndSeqNum()));
+                Math.max(0, state.repeatedEndSeqNum()),
+                // A matcher of an earlier release does not send the field, so any entry may have a refusal.
+                state.refusalIndex() > 0 ? state.refusalIndex() : Long.MAX_VALUE);
     }
 
     /** A matcher of an earlier release does not send the field, so any number may be undelivered. */

@@ -8,14 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The orders of a session that is still at another gateway, kept current through a second subscription to its reports. Its
- * Logon reply here then waits for no load. See journal/decisions/gateway-maintenance.md.
+ * Logon reply here then waits for no load. See journal/decisions/takeover-preload.md.
  */
 final class Preload implements FetchOwner {
     private final int sessionId;
     private final int epoch;
-    /** MsgSeqNum minus report index, which only a local message changes. */
-    private final long numberingOffset;
-
     private final ReportedOrders orders;
     private final ReportSubscription subscription;
     private long reportIndex;
@@ -25,7 +22,6 @@ final class Preload implements FetchOwner {
         sessionId = state.sessionId();
         epoch = state.sessionEpoch();
         reportIndex = state.lastReportIndex();
-        numberingOffset = state.nextOutboundSeqNum() - reportIndex;
         subscription = new ReportSubscription(client, sessionId, epoch);
         subscription.openAt(reportIndex + 1);
         orders = createOrders.apply(this);
@@ -50,18 +46,12 @@ final class Preload implements FetchOwner {
         orders.loadOlderOrders();
     }
 
-    /**
-     * Returns the orders if they are what a load after {@code grant} would give. That needs every report, and no local
-     * message but the Logout, because a replace that a gateway refuses adds a ClOrdID without a report.
-     */
+    /** Returns the orders if they are what a load after {@code grant} would give. The connection tracks the reports after its reply. */
     @Nullable
     ReportedOrders findOrders(LogonGrant grant) {
         boolean isCurrent = grant.sessionEpoch() == epoch + 1
-                && !grant.deliveryUncertain()
-                && grant.lastReportIndex() == reportIndex
-                && grant.replyReportIndex() == reportIndex
-                && grant.replySeqNum() - reportIndex == numberingOffset + 1
-                && grant.wasMoving();
+                && grant.replyReportIndex() <= reportIndex
+                && orders.tryContinueLoad(grant.refusalIndex(), grant.lastReportIndex());
         return isCurrent ? orders : null;
     }
 

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.LinkedHashMap;
@@ -9,10 +10,13 @@ import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link Preload} for each session that an operator is about to move to this gateway. */
+/** Keeps a {@link Preload} for each session that an operator is about to move to this gateway, or whose own gateway is unreachable. */
 public final class Preloader {
     /** Counts from the operator's last request, and covers a long drain and the broker's reconnection. */
     private static final long TIMEOUT_NS = 180_000_000_000L;
+
+    /** Counts from the last state with an unreachable owner, which the leader repeats every second. */
+    private static final long TAKEOVER_TIMEOUT_NS = 5_000_000_000L;
 
     private static final long POLL_INTERVAL_NS = 10_000_000L;
 
@@ -37,13 +41,9 @@ public final class Preloader {
 
     /** Starts or prolongs the preload of a session. Returns false while the operator should wait for it. */
     public boolean requestPreload(int sessionId) {
-        // Without storage, a refused replace is committed after its reject, and could be missed unnoticed.
-        if (directory.findEntry(sessionId) == null
-                || directory.findActive(sessionId) != null
-                || directory.getLimits().isRestricted(sessionId, clock.getNowNs())) {
+        if (!tryExtendDeadline(sessionId, TIMEOUT_NS)) {
             return true;
         }
-        deadlinesNs.put(sessionId, clock.getNowNs() + TIMEOUT_NS);
         Preload preload = preloads.get(sessionId);
         if (preload == null) {
             client.querySession(sessionId);
@@ -57,7 +57,13 @@ public final class Preloader {
         Preload preload = preloads.get(sessionId);
         if (preload != null && state.sessionEpoch() > preload.getEpoch()) {
             discardPreload(sessionId);
-        } else if (preload == null && state.sessionEpoch() > 0 && deadlinesNs.containsKey(sessionId)) {
+        }
+        if (state.ownerReachable() == Flag.FALSE
+                && state.mayHaveHeldRequests() == Flag.TRUE
+                && state.ownerClientId() != client.getClientId()) {
+            tryExtendDeadline(sessionId, TAKEOVER_TIMEOUT_NS);
+        }
+        if (state.sessionEpoch() > 0 && deadlinesNs.containsKey(sessionId) && !preloads.containsKey(sessionId)) {
             preloads.put(sessionId, new Preload(state, client, createOrders));
         }
     }
@@ -92,6 +98,17 @@ public final class Preloader {
         }
         discardPreload(sessionId);
         return orders;
+    }
+
+    private boolean tryExtendDeadline(int sessionId, long timeoutNs) {
+        // Without storage, a refused replace is committed after its reject, and could be missed unnoticed.
+        if (directory.findEntry(sessionId) == null
+                || directory.findActive(sessionId) != null
+                || directory.getLimits().isRestricted(sessionId, clock.getNowNs())) {
+            return false;
+        }
+        deadlinesNs.merge(sessionId, clock.getNowNs() + timeoutNs, Math::max);
+        return true;
     }
 
     private void discardPreload(int sessionId) {

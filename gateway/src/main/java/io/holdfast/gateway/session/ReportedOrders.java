@@ -46,6 +46,12 @@ final class ReportedOrders implements Fetch {
     /** A page from a replica that lacks this report is fetched again. */
     private long minReportIndex;
 
+    /** Nor may it lack this log entry. */
+    private long minAppliedIndex = Long.MIN_VALUE;
+
+    /** The lowest log index at which a page was read, or Long.MAX_VALUE before the first. */
+    private long oldestPageIndex = Long.MAX_VALUE;
+
     /** The Logon reply waits for no further page. */
     private boolean complete;
 
@@ -94,6 +100,20 @@ final class ReportedOrders implements Fetch {
     /** Passes preloaded orders to the session's connection. */
     void setOwner(FetchOwner owner) {
         session = owner;
+    }
+
+    /**
+     * Makes a preload the load of a Logon that was committed after the report {@code reportIndex}. Returns false if a page precedes
+     * the entry {@code refusalIndex}, because a replace that a gateway refuses adds a ClOrdID without a report.
+     */
+    boolean tryContinueLoad(long refusalIndex, long reportIndex) {
+        if (oldestPageIndex == Long.MAX_VALUE || oldestPageIndex < refusalIndex) {
+            return false;
+        }
+        minAppliedIndex = refusalIndex;
+        minReportIndex = reportIndex;
+        lastReportIndex = Math.max(lastReportIndex, reportIndex);
+        return true;
     }
 
     /** Starts loading the orders as of the report {@code reportIndex} or later, unless that is 0. */
@@ -280,9 +300,12 @@ final class ReportedOrders implements Fetch {
     @Override
     public boolean onReply(DirectBuffer buffer, int offset) {
         OpenOrdersDecoder reply = new OpenOrdersDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
-        if (reply.status() != FetchStatus.OK || reply.lastReportIndex() < minReportIndex) {
+        if (reply.status() != FetchStatus.OK
+                || reply.lastReportIndex() < minReportIndex
+                || reply.appliedIndex() < minAppliedIndex) {
             return false;
         }
+        oldestPageIndex = Math.min(oldestPageIndex, reply.appliedIndex());
         if (!complete) {
             lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
         }

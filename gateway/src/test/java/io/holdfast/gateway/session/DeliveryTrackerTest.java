@@ -9,7 +9,7 @@ class DeliveryTrackerTest {
     @Test
     void countsReportsAsDeliveredOnlyAfterBrokerHasResponded() {
         DeliveryTracker tracker = new DeliveryTracker(
-                new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, false, 1, new BitSet(), false, 1, 0, 0, false, 0, 0, 0, 0),
+                new LogonGrant(1, 1, 1, 5, 9, 0, 5, false, 1, new BitSet(), false, 1, 0, 0, false, 0, 0, 0, 0, 0),
                 100,
                 /* needsConfirmation= */ false);
         tracker.onWritten(9, 0);

@@ -83,6 +83,7 @@ final class FetchServer {
             if (length == 0) {
                 return false;
             }
+            openOrders.wrap(response, Messages.HEADER_LENGTH).appliedIndex(replica.getLastEntryIndex());
             sendResponse(gateway, response, 0, length);
         }
         return true;
@@ -126,6 +127,7 @@ final class FetchServer {
                     .status(FetchStatus.NOT_YET)
                     .cursor(fetchOpenOrders.cursor())
                     .lastReportIndex(0)
+                    .appliedIndex(0)
                     .putOrders(NO_ITEMS, 0, 0)
                     .encodedLength();
         }

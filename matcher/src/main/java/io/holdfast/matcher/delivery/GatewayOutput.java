@@ -38,6 +38,7 @@ public final class GatewayOutput implements Agent {
     private final FetchServer fetchServer;
     private final FairRateController fairRate;
     private final OverloadMonitor overload;
+    private final RefusalIndexes refusals;
     private final StateSender stateSender;
     private final FirmSpreadEncoder spread =
             new FirmSpreadEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
@@ -67,7 +68,8 @@ public final class GatewayOutput implements Agent {
                 sessions::findConnectedClientId,
                 (sessionId, percent) -> broadcastSpread(sessionId, percent, Flag.TRUE)));
         fairRate = new FairRateController(loads, environment.getClock().getNanoTime());
-        stateSender = new StateSender(engine, replica, fairRate, limits.getWindowBytes(gatewayCount));
+        refusals = new RefusalIndexes(replica);
+        stateSender = new StateSender(engine, replica, fairRate, refusals, limits.getWindowBytes(gatewayCount));
     }
 
     /** A gateway without a window behaves as if there were no leader. */
@@ -115,6 +117,7 @@ public final class GatewayOutput implements Agent {
         }
         if (replica.isServing() == (previousState == NodeState.RECOVERING)) {
             subscriptions.onServingChanged();
+            refusals.resetIndexes();
         }
     }
 
@@ -143,6 +146,7 @@ public final class GatewayOutput implements Agent {
     }
 
     public void onUnstoredAnswer(int sessionId, DirectBuffer buffer, int offset, int length) {
+        refusals.recordRefusal(sessionId);
         long nextReportIndex = engine.getReports().getLastReportIndex(sessionId) + 1;
         subscribeOwnerIfFirst(sessionId, nextReportIndex);
         subscriptions.onUnstoredAnswer(sessionId, nextReportIndex, buffer, offset, length);
@@ -153,10 +157,11 @@ public final class GatewayOutput implements Agent {
         fairRate.countRequest(sessionId);
     }
 
-    /** Every replica tells the gateway, whose last reload therefore finds the ClOrdID on any of them. */
-    public void onLateRefusal(int sessionId) {
+    /** Every replica tells the gateway of a late one, so that its last reload finds the ClOrdID on any of them. */
+    public void onHeldRefusal(int sessionId, boolean isLate) {
+        refusals.recordRefusal(sessionId);
         GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
-        if (owner != null && replica.isServing()) {
+        if (isLate && owner != null && replica.isServing()) {
             LateRefusalAppliedEncoder message = new LateRefusalAppliedEncoder()
                     .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                     .sessionId(sessionId);
@@ -307,7 +312,7 @@ public final class GatewayOutput implements Agent {
         }
     }
 
-    private void requestSessionState(int sessionId, int clientId) {
+    void requestSessionState(int sessionId, int clientId) {
         GatewayLink gateway = findGateway(clientId);
         if (gateway != null) {
             gateway.requestSessionState(sessionId);

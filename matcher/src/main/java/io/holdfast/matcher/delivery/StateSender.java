@@ -26,12 +26,14 @@ final class StateSender {
     private final Engine engine;
     private final Replica replica;
     private final FairRateController fairRate;
+    private final RefusalIndexes refusals;
     private int applyBacklogUs;
     private boolean isOverloaded;
     private int windowBytes;
     private int maxWindowBytes = Integer.MAX_VALUE;
 
-    StateSender(Engine engine, Replica replica, FairRateController fairRate, int windowBytes) {
+    StateSender(Engine engine, Replica replica, FairRateController fairRate, RefusalIndexes refusals, int windowBytes) {
+        this.refusals = refusals;
         this.fairRate = fairRate;
         this.engine = engine;
         this.replica = replica;
@@ -100,6 +102,7 @@ final class StateSender {
                     message.getInt(Messages.HEADER_LENGTH + SessionStateEncoder.ownerClientIdEncodingOffset());
             sessionState
                     .wrap(message, Messages.HEADER_LENGTH)
+                    .refusalIndex(refusals.getIndex(sessionId))
                     .ownerReachable(Messages.toFlag(gateway.isGatewayReachable.test(ownerClientId)));
             gateway.sendOrClose(message, 0, length);
             sentCount++;
