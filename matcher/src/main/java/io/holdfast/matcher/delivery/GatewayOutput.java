@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ public final class GatewayOutput implements Agent {
     private final StateSender stateSender;
     private final FirmSpreadEncoder spread =
             new FirmSpreadEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
+    private int gatewayCount;
     private int firstBulkClientId;
     private boolean hasAnsweredOrder;
     private long tradingEndNs = Long.MIN_VALUE;
@@ -52,6 +54,7 @@ public final class GatewayOutput implements Agent {
         this.engine = engine;
         this.replica = replica;
         this.limits = limits;
+        this.gatewayCount = gatewayCount;
         gateways = new GatewayLink[gatewayCount];
         subscriptions = new Subscriptions(engine, replica);
         catchUpSender = new CatchUpSender(environment, engine, subscriptions);
@@ -85,9 +88,9 @@ public final class GatewayOutput implements Agent {
         stateSender.setLoad(backlogNs, overload.isOverloaded(nowNs));
     }
 
-    /** Divides the total window among {@code gatewayCount} gateways. */
     public void setGatewayCount(int gatewayCount) {
-        stateSender.setWindowBytes(limits.getWindowBytes(Math.max(1, gatewayCount)));
+        this.gatewayCount = gatewayCount;
+        divideWindow();
     }
 
     /** The periodic status needs no wake-up of its own, because an idle loop iterates every 10 ms. */
@@ -247,10 +250,12 @@ public final class GatewayOutput implements Agent {
                 isGatewayReachable,
                 limits,
                 environment.getClock().getNanoTime());
+        divideWindow();
     }
 
     void removeGateway(GatewayLink gateway) {
         gateways[gateway.clientId] = null;
+        divideWindow();
         subscriptions.removeGateway(gateway);
     }
 
@@ -275,6 +280,12 @@ public final class GatewayOutput implements Agent {
 
     FetchServer getFetchServer() {
         return fetchServer;
+    }
+
+    /** The gateways that have a link share the total window. Each may get twice its part, since it may carry a lost one's sessions. */
+    private void divideWindow() {
+        int linkCount = (int) Arrays.stream(gateways).filter(Objects::nonNull).count();
+        stateSender.setWindowBytes(limits.getWindowBytes(Math.max(linkCount, Math.max(1, Math.ceilDiv(gatewayCount, 2)))));
     }
 
     private void sendStatusOrClose(long nowNs) {
