@@ -150,6 +150,7 @@ public final class BrokerSocket implements ConnectionHandler {
                 listener.onClosedByBroker();
                 return;
             }
+            scheduler.countRead();
             processInput();
         }
         while (result == ReadResult.FILLED && canReadAhead()) {

@@ -12,6 +12,14 @@ import java.util.function.LongSupplier;
 public final class InputScheduler {
     static final int MAX_TURNS_PER_STEP = 16;
 
+    /**
+     * A busy gateway spends each iteration on whatever sockets are readable, so a fixed count would leave the busiest sessions less
+     * than their rate. The count therefore grows with those reads. See journal/decisions/takeover-preload.md.
+     */
+    private static final int READS_PER_TURN = 2;
+
+    private static final int MAX_TURNS_PER_SOCKET = 4;
+
     /** A longer time between two steps is a pause of the gateway, during which input has waited in the sockets. */
     private static final long MIN_PAUSE_NS = 250_000_000L;
 
@@ -23,6 +31,7 @@ public final class InputScheduler {
     private final LongSupplier timeSource;
     private final ArrayDeque<BrokerSocket> sockets = new ArrayDeque<>();
     private final LingeringSockets lingeringSockets = new LingeringSockets();
+    private int readCount;
     private long lastStepNs;
     private long pauseStartNs;
     private long pauseEndNs;
@@ -42,8 +51,10 @@ public final class InputScheduler {
     public int doWork() {
         lingeringSockets.pollSockets(getNowNs());
         detectPause();
+        int maxTurnCount = Math.max(MAX_TURNS_PER_STEP, Math.min(readCount / READS_PER_TURN, MAX_TURNS_PER_SOCKET * sockets.size()));
+        readCount = 0;
         int turnCount = 0;
-        for (; turnCount < MAX_TURNS_PER_STEP && !sockets.isEmpty(); turnCount++) {
+        for (; turnCount < maxTurnCount && !sockets.isEmpty(); turnCount++) {
             sockets.remove().runScheduledTurn();
         }
         return turnCount;
@@ -57,6 +68,11 @@ public final class InputScheduler {
 
     long getNowNs() {
         return timeSource.getAsLong();
+    }
+
+    /** Counts a read of a socket that had no backlog. */
+    void countRead() {
+        readCount++;
     }
 
     /** Queues {@code socket}, which must not be queued already. */
