@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * event loop iteration. See journal/decisions/response-deadline.md.
  */
 public final class InputScheduler {
-    static final int MAX_TURNS_PER_STEP = 16;
+    static final int BASE_TURNS_PER_STEP = 16;
 
     /**
      * A busy gateway spends each iteration on whatever sockets are readable, so a fixed count would leave the busiest sessions less
@@ -51,7 +51,8 @@ public final class InputScheduler {
     public int doWork() {
         lingeringSockets.pollSockets(getNowNs());
         detectPause();
-        int maxTurnCount = Math.max(MAX_TURNS_PER_STEP, Math.min(readCount / READS_PER_TURN, MAX_TURNS_PER_SOCKET * sockets.size()));
+        int maxTurnCount = Math.max(
+                BASE_TURNS_PER_STEP, Math.min(readCount / READS_PER_TURN, MAX_TURNS_PER_SOCKET * sockets.size()));
         readCount = 0;
         int turnCount = 0;
         for (; turnCount < maxTurnCount && !sockets.isEmpty(); turnCount++) {

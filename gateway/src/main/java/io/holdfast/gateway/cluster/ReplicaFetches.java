@@ -2,7 +2,9 @@ package io.holdfast.gateway.cluster;
 
 /** The two kinds of bulk read, which take turns separately so that a long resend delays no Logon. */
 public record ReplicaFetches(FetchScheduler resends, FetchScheduler openOrders) {
-    private static final int RESEND_SLOT_COUNT = 2;
+    /** After a takeover, hundreds of sessions each need one fetch for their gap fill. Four followers serve two at a time. */
+    private static final int RESEND_SLOT_COUNT = 8;
+
     private static final int OPEN_ORDER_SLOT_COUNT = 4;
     private static final long OPEN_ORDER_TIMEOUT_NS = 300_000_000L;
 

@@ -70,7 +70,7 @@ public final class LogonService {
     private static final long SCAN_INTERVAL_NS = 10_000_000L;
 
     /** Bounds the sessions that one commit starts, and so what a logon storm costs the other sessions. */
-    private static final int MAX_LOGONS_IN_FLIGHT = 32;
+    private static final int MAX_LOGONS_IN_FLIGHT = 64;
 
     private static final int MAX_LOGGED_REFUSALS_PER_SCAN = 4;
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -70,7 +71,7 @@ class BrokerSocketTest {
         peer.sendMessages(10);
         runIterations(10);
 
-        assertThat(firstCount).isLessThanOrEqualTo((1 + InputScheduler.MAX_TURNS_PER_STEP) * MESSAGES_PER_TURN);
+        assertThat(firstCount).isLessThanOrEqualTo((1 + InputScheduler.BASE_TURNS_PER_STEP) * MESSAGES_PER_TURN);
         assertThat(peer.seqNums)
                 .isEqualTo(LongStream.rangeClosed(1, 4010).boxed().toList());
         assertThat(peer.arrivalsNs.subList(0, 4000)).containsOnly(1L);
@@ -86,6 +87,21 @@ class BrokerSocketTest {
 
         assertThat(otherPeer.seqNums).hasSize(2 * MESSAGES_PER_TURN);
         assertThat(peer.seqNums).hasSizeLessThan(4000);
+    }
+
+    @Test
+    void givesBackloggedConnectionsMoreTurnsInAnIterationWithManyReads() {
+        List<Peer> busyPeers = Stream.generate(Peer::new).limit(20).toList();
+        busyPeers.forEach(busyPeer -> busyPeer.sendMessages(4000));
+        runIteration(busyPeers.toArray(Peer[]::new));
+        assertThat(scheduler.doWork()).isEqualTo(InputScheduler.BASE_TURNS_PER_STEP);
+
+        for (int readCount = 0; readCount < 300; readCount++) {
+            peer.sendMessages(1);
+            peer.socket.onReadable();
+        }
+
+        assertThat(scheduler.doWork()).isEqualTo(4 * busyPeers.size());
     }
 
     @Test

@@ -18,7 +18,9 @@ public record DeliveryLimits(
     /** For simulations: a few dozen orders reach each limit. */
     public static final DeliveryLimits SMALL = new DeliveryLimits(4 << 10, 16 << 10, 8 << 10, 2 << 10, 4L << 20);
 
-    int getWindowBytes(int gatewayCount) {
-        return Math.min(maxWindowBytes, totalWindowBytes / gatewayCount);
+    /** The gateways with a link share the total. Each gets at most twice its usual part, for the sessions of one lost gateway. */
+    int getWindowBytes(int gatewayCount, int linkCount) {
+        int partCount = Math.max(linkCount, Math.ceilDiv(gatewayCount, 2));
+        return Math.min(maxWindowBytes, totalWindowBytes / Math.max(1, partCount));
     }
 }

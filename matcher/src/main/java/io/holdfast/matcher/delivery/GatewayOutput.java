@@ -72,7 +72,8 @@ public final class GatewayOutput implements Agent {
                 (sessionId, percent) -> broadcastSpread(sessionId, percent, Flag.TRUE)));
         fairRate = new FairRateController(loads, environment.getClock().getNanoTime());
         refusals = new RefusalIndexes(replica);
-        stateSender = new StateSender(engine, replica, fairRate, refusals, limits.getWindowBytes(gatewayCount));
+        stateSender =
+                new StateSender(engine, replica, fairRate, refusals, limits.getWindowBytes(gatewayCount, gatewayCount));
     }
 
     /** A gateway without a window behaves as if there were no leader. */
@@ -282,10 +283,9 @@ public final class GatewayOutput implements Agent {
         return fetchServer;
     }
 
-    /** The gateways that have a link share the total window. Each may get twice its part, since it may carry a lost one's sessions. */
     private void divideWindow() {
         int linkCount = (int) Arrays.stream(gateways).filter(Objects::nonNull).count();
-        stateSender.setWindowBytes(limits.getWindowBytes(Math.max(linkCount, Math.max(1, Math.ceilDiv(gatewayCount, 2)))));
+        stateSender.setWindowBytes(limits.getWindowBytes(gatewayCount, linkCount));
     }
 
     private void sendStatusOrClose(long nowNs) {
