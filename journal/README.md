@@ -81,6 +81,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Memory and disk budgets of the matchers](decisions/storage-budgets.md)
 - [Making the checks strict](decisions/strict-checks.md)
 - [Symbol shards in the match stage](decisions/symbol-shards.md)
+- [Moving a lost site's sessions](decisions/takeover-preload.md)
 - [Cores for the threads that an order waits for](decisions/thread-placement.md)
 - [Tick tables, adjustments and the daily limit](decisions/ticks-and-daily-limit.md)
 - [Finding a trade to cancel](decisions/trade-cancel.md)

@@ -18,7 +18,7 @@ resent order.
 
 Replying to the Logon before the load would have been simpler than preloading. It was rejected: an outage in that window
 would leave requests without a true pending notice. A refused replace adds a ClOrdID without a report, so a preload counts only
-if no local message but the Logout came in between.
+if [no refusal came in between](takeover-preload.md#the-preload).
 
 `holdfast bench gateway-drain`, in ms. The brokers' own delay was 120 in each run: 50 ms before each of two connection
 attempts, and their timers. Each row is one run, and none had a refusal or a violation. The first two shared the machine.

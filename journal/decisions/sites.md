@@ -83,8 +83,8 @@ One gateway's share (333 sessions, 166,000 orders, 5,000 requests/s) on a busy m
 | 1.2 s | The last reply, presumably that of the session with the most orders, whose pages are fetched one after another, every second one from the third site. |
 
 At the venue's size and 150,000 requests/s (adb43be0, one run, 3% of steal time), the Logon replies came 1.1 s after the kill at the earliest, 2.0 s at the median, 2.9 s at the
-90th percentile and 4.5 s at the latest. The last gap closed 0.16 s after that. So the Logons dominate, not the resends. The next things to try: a Logon that waits for the poll
-should not hold one of the 32 slots, and the largest session's pages should be fetched in parallel.
+90th percentile and 4.5 s at the latest. The last gap closed 0.16 s after that. So the Logons dominated, which led to
+[the preload](takeover-preload.md).
 
 Sixteen instead of four fetches in flight gave 1.39 s against 1.50 s, one run each, and were not kept. Not tried: no wait for a matcher whose link has been closed
 for seconds, and a preference for the replicas of the gateway's own site.
