@@ -95,7 +95,8 @@ and the gateways know that, under three conditions:
    commit and link. It replaces the longer status after passive fills.
 2. A gateway counts only once its own registration is committed, which follows all that its predecessor saw. Before, any
    follower's status qualified it, even that of a follower cut off long ago.
-3. Its report is final for the terms below the fence. It closes a link at a later commit of such a term.
+3. Its report is final for the terms below the fence. It discards the reports that follow a later commit of such a term, and closes the link at any other
+   message. It used to close it at once, which cost each election during a matcher's recovery a new link to the winner: 55 to 70 ms on separate machines.
 
 The restarted member raises the term itself, before it acknowledges anything, even if a leader is still present. Skipping
 terms only in an election was not enough: a paused leader of term t could resume on the old disk's acknowledgements, while

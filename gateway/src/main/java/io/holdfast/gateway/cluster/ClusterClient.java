@@ -483,7 +483,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             if (!witnessFile.prepareForCommit(positionDecoder.term(), positionDecoder.index(), nowNs)) {
                 return false;
             }
-            matchers.onCommitPosition(link, positionDecoder);
+            matchers.onCommitPosition(matcher, positionDecoder);
         } else if (templateId == HeldCopiesStoredDecoder.TEMPLATE_ID
                 || templateId == HeldCopiesCommittedDecoder.TEMPLATE_ID
                 || templateId == HeldProgressDecoder.TEMPLATE_ID) {
@@ -496,6 +496,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 return false;
             }
             onStatus(matcher, statusDecoder);
+        } else if (matcher.isCommitRefused) {
+            matchers.discardMessage(matcher, link, templateId);
         } else {
             matcher.heardNs = nowNs;
             listener.onMatcherMessage(link, buffer, offset);

@@ -7,6 +7,7 @@ import io.holdfast.protocol.sbe.GatewayStatusEncoder;
 import io.holdfast.protocol.sbe.MatcherStatusDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
+import io.holdfast.protocol.sbe.ReportDeliveryDecoder;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -98,14 +99,24 @@ final class MatcherLinks {
         } else if (!witness.acceptCommit(status.appliedTerm(), status.appliedIndex())) {
             // It neither leads nor serves reads until it has applied an entry of the fence term.
             matcher.state = NodeState.RECOVERING;
+        } else if (status.appliedTerm() >= witness.getFenceTerm()) {
+            matcher.isCommitRefused = false;
         }
     }
 
-    /** The messages that follow a refused position must not reach a session, so the link ends there. */
-    void onCommitPosition(Link link, CommitPositionDecoder position) {
-        if (!witness.acceptCommit(position.term(), position.index())) {
-            link.close("entry " + position.index() + " has term " + position.term() + ", below the fence term "
-                    + witness.getFenceTerm());
+    void onCommitPosition(MatcherView matcher, CommitPositionDecoder position) {
+        matcher.isCommitRefused = !witness.acceptCommit(position.term(), position.index());
+    }
+
+    /**
+     * Discards a message that follows a refused commit, because it must not reach a session. A candidate sends such reports in every
+     * election while a matcher recovers, and new subscriptions fetch them again. Only a new link repeats any other message.
+     */
+    void discardMessage(MatcherView matcher, Link link, int templateId) {
+        if (templateId == ReportDeliveryDecoder.TEMPLATE_ID) {
+            matcher.inputEpoch++;
+        } else {
+            link.close("its last commit is below the fence term " + witness.getFenceTerm());
         }
     }
 

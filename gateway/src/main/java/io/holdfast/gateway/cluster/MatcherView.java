@@ -40,6 +40,9 @@ final class MatcherView {
     /** Rises whenever the matcher may have dropped the requests and subscriptions that it has received. */
     int inputEpoch;
 
+    /** The last commit that it has announced on this link is below the fence term. */
+    boolean isCommitRefused;
+
     /** The sentTimeNs of the last GatewayStatus that was sent while this matcher was not heard, or that ended a pause. */
     private long unheardStatusNs = Long.MIN_VALUE;
 
@@ -56,6 +59,7 @@ final class MatcherView {
 
     void setLink(@Nullable Link link, long nowNs) {
         this.link = link;
+        isCommitRefused = false;
         inputEpoch++;
         state = NodeState.RECOVERING;
         heardNs = nowNs;
