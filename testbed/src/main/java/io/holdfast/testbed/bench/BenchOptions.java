@@ -43,7 +43,7 @@ final class BenchOptions {
             split = ",",
             paramLabel = "KIND",
             showDefaultValue = Visibility.NEVER,
-            description = "Only these of a scenario's leader faults: ${COMPLETION-CANDIDATES}.")
+            description = "Only these of a scenario's leader faults, in this order: ${COMPLETION-CANDIDATES}.")
     private List<LeaderFault> faultKinds = List.of(LeaderFault.values());
 
     @Option(
@@ -187,10 +187,10 @@ final class BenchOptions {
                 + (diskBudgetMib == null ? "" : "disk_budget_mib = " + diskBudgetMib + "\n");
     }
 
-    /** Returns those of a scenario's {@code kinds} that {@code --fault-kinds} names. */
+    /** Returns those of a scenario's {@code kinds} that {@code --fault-kinds} names, in its order and with its repetitions. */
     List<LeaderFault> selectFaultKinds(List<LeaderFault> kinds) {
         List<LeaderFault> selectedKinds =
-                kinds.stream().filter(faultKinds::contains).toList();
+                faultKinds.stream().filter(kinds::contains).toList();
         if (selectedKinds.isEmpty()) {
             throw new CommandException("--fault-kinds is " + faultKinds + "; expected at least one of " + kinds);
         }
