@@ -56,7 +56,7 @@ final class MatcherDayScenario {
     private void measureDay() {
         load.placeRestingOrders(options.testbed.getRestingOrderCount(), TemporaryCluster.RECOVERY_TIMEOUT);
         load.setSampling(true);
-        runPhase(options.warmUp, /* probeShare= */ 0);
+        runFor(options.warmUp, /* probeShare= */ 0);
         load.setSampling(false);
 
         Checkpoint first = runPart(1);
@@ -103,6 +103,13 @@ final class MatcherDayScenario {
         return checkpoint;
     }
 
+    private void runFor(Duration duration, double probeShare) {
+        long endNs = System.nanoTime() + duration.toNanos();
+        for (long remainingNs = duration.toNanos(); remainingNs > 0; remainingNs = endNs - System.nanoTime()) {
+            runPhase(Duration.ofNanos(remainingNs).plusMillis(1), probeShare);
+        }
+    }
+
     /** A phase ends early if the matchers fall behind the rate. */
     private void runPhase(Duration duration, double probeShare) {
         PhaseResult result = load.runPhase(options.testbed.getRate(), duration, probeShare);
@@ -112,7 +119,7 @@ final class MatcherDayScenario {
 
     private void restartMatcher() {
         // The snapshot would leave no log to replay.
-        runPhase(options.warmUp, PROBE_SHARE);
+        runFor(options.warmUp, PROBE_SHARE);
         cluster.getNodes().killNode(matcher);
         long startNs = System.nanoTime();
         cluster.startNode(matcher);
