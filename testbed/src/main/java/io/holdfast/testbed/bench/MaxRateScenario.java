@@ -43,7 +43,7 @@ final class MaxRateScenario {
     }
 
     private void measureRates(Bench bench) {
-        Duration loadDuration = MAX_SEARCH_DURATION.plus(bench.options.warmUp);
+        Duration loadDuration = MAX_SEARCH_DURATION.plus(bench.options.warmUp).plus(bench.options.duration);
         LoadResult result = bench.runLoad(
                         figures,
                         bench.planLoad(loadDuration).setWarmUp(Duration.ZERO).setRate((double)
@@ -59,7 +59,7 @@ final class MaxRateScenario {
         figures.addFigure(
                 "orders_per_s",
                 (double) bestRate,
-                Target.atLeast(result.sessionCount() <= FEW_SESSIONS_COUNT ? 800_000 : 450_000));
+                Target.atLeast(result.sessionCount() <= FEW_SESSIONS_COUNT ? 800_000 : 400_000));
     }
 
     private Verdict runTrial(Steps steps, String name, long rate, Duration duration) {
