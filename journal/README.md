@@ -107,6 +107,7 @@ Runs and profiles, the worse ones included.
 - [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
 - [The fixes at the venue's size](measurements/venue-size-check.md)
+- [Where the time goes on one machine](measurements/where-the-time-goes-on-one-machine.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Experiments

@@ -12,7 +12,7 @@ s. A matcher that is killed before it can write one still makes no progress.
 
 **Test.** `CatchUpTest.keepsProgressOfReplayThatEveryRestartInterrupts`. The run at peak flow was not repeated.
 
-**Cost.** One earlier snapshot after each start, which can slow a replay of over 8 s.
+**Cost.** One earlier snapshot after each start, which can slow a long replay. A replay that is half done [now takes none](../decisions/restarts.md#no-snapshot-in-a-replay-that-is-half-done).
 
 **On a cluster.** A matcher read its log of a million orders at 5 MB/s, and was killed every 19 s. With 0fc5799f, it took no snapshot and did not
 recover in eight starts. With the fix, it took one in each start, and recovered in the third.

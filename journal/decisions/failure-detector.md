@@ -110,3 +110,16 @@ at 6e0df75, whose threads had no cores of their own. The row of 5 is from three 
 | 5 | Under 0.2 | 6.3 | 13 | 30 | 1 | 8.6 | 22 |
 | 10 | 0.9 | 8.6 | 18 | 34 | 0 | 10 | 48 |
 | 50 | 2.6 | 12 | 19 | 34 | 1 | 50 | 75 |
+
+## Back to 5 ms
+
+At 8 ms the timeout was a third to a half of a pause's wait, and the jitter never raised it. These are runs at the venue's size on one machine, with at most 0.3% of steal time, and with gateways that block on cores of their own.
+Elections before snapshots are counted too.
+
+| minimum, ms | runs | first 150 ms of a pause or partition, median | elections without a fault, a minute |
+| --- | --- | --- | --- |
+| 8, with only 7 or 8 cores for the gateways | 2 | 23 | 0 |
+| 5 | 2 | 15 | 6 |
+| 4 | 3 | 18 | 12 |
+
+No value meets both 15 ms and one election in ten minutes. An election without a fault costs about what a pause does, and the leader's snapshots cause up to three a minute at any value. So the shorter wait decided.

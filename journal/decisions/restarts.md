@@ -133,3 +133,10 @@ Three alternating runs each at 150,000 requests/s, with under 0.6% of steal time
 
 The load takes under 1 s in both. The replay is slower, and its first 6 s gain almost nothing, while the warm-up runs. It therefore passes the 8 s after which
 a recovering matcher takes a snapshot, and the lag stands still for the 6 s of that. Skipping that snapshot while the lag falls should gain those 6 s, and was not tried.
+
+### No snapshot in a replay that is half done
+
+The snapshot now comes after 9 s, and only if more of the log remains than has been replayed. A replay that has no snapshot therefore ends within 18 s if the log does not grow.
+With released core sets, the return took 23 s with the snapshot, at 3% of steal time, and 10, 11 and 21 s without. Those kills came 7 s into the timed load.
+
+A kill at 23 s, with the [final core sets](thread-placement.md#three-background-cores-are-too-few), took 23 and 32 s against 0.3.0's 15. Whether those replays took a snapshot was not recorded.

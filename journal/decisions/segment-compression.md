@@ -66,3 +66,11 @@ snapshot, and a backup from a matcher with a damaged file had that repaired and 
 
 - A damaged byte loses a block of about 110 reports on that matcher, and not one. Two matchers' damage collides 110 times as often.
 - A purge had compared its result with the uncompressed size, and freed nothing in a compressed segment. It now writes a compressed file with zeros.
+
+## From memory
+
+With five matchers on one disk at 150,000 requests/s, that disk read about 400 MB/s. All of them fill a segment at the same instant, and then read it back at 128 MiB/s each. The newest 512 MiB
+are in memory anyway, so the event loop now copies each step of 1 MiB from there, and the pace is 64 MiB/s. The read-back counts with its own length, so a segment takes 1.3 s instead of 1.
+
+In six runs each, the disk's reads fell from 365 to 445 MB/s to 285 to 335. The disk stayed 95% busy, the compressors' CPU time fell by at most a tenth, and the latency did not change by more than the runs differ.
+Keeping the uncompressed files, to see what their discards cost, gained nothing in one run.

@@ -95,3 +95,49 @@ With the sets kept, the background cores stay saturated, so two kinds of thread 
 
 A block trace showed the one disk busy for 85% of the time. About 38 requests a second took 1 to 5 ms, of every kind in
 proportion to its share, so the host probably did not run the device's thread then. One discard in eight took over 1 ms.
+
+## Three background cores are too few
+
+Release 0.4.0 adds a core of compression, and its warm-up is longer. Three alternating runs of `steady failover --share-cluster --duration 12 --warm-up 6 --faults 3` at d4513026,
+with under 0.4% of steal time except for 3% in 0.3.0's first, showed the result. The figures of 0.3.0 may leave out the return, as its driver does.
+
+| | p50 / p99 | kill / pause / partition | return, s |
+| --- | --- | --- | --- |
+| 0.3.0 | 1.99 / 9.0, 1.82 / 4.4, 1.85 / 5.8 | 66 / 10 / 16, 29 / 9 / 17, 48 / 136 / 16 | 14 to 16 |
+| d4513026 | 2.22 / 9.2, 2.13 / 6.3, 2.22 / 7.8 | 107 / 15 / 50, 45 / 17 / 25, 63 / 25 / 129 | 22 to 31 |
+| The same, releasing the sets during snapshots again | Not measured | 67 / 21 / 26, 49 / 24 / 25, 34 / 19 / 23 | 16 to 21 |
+
+Every run of the second row refused 3,000 to 19,000 status requests of the final audit, which was a fault of the load shedding.
+
+Then each layout ran once with `failover --faults 5`: four pauses and partitions and a kill, in 21 to 56 s. None took a snapshot during the replay, except the first. The second series also
+[compresses from memory](segment-compression.md#from-memory), and has a timeout of 4 ms instead of 8. Steal time was at most 0.3%, but 3 and 1.2% in the rows with †. Several runs had the audit's refusals.
+
+| layout | series | p99 | whole kill | worst other fault | return, s | a snapshot, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| The sets are released when threads queue † | 1 | 24 | 58 | 55 | 23 | 2 to 7 |
+| The same | 1 | 23 | 49 | 40 | 11 | 2 to 4 |
+| The same, with the warm-up after the recovery | 1 | 13 | 37 | 33 | 13 | 2 to 13 |
+| The sets are released when threads queue † | 2 | 46 | 93 | 51 | 21 | 2 to 6 |
+| The same | 2 | 14 | 47 | 35 | 10 | 2 to 3 |
+| The sets are kept, with 3 background cores | 1 | 78 | 373 | 59 | 22 | 4 to 9 |
+| The same | 2 | 22 | 52 | 65 | 38 | 5 to 11 |
+| 7 background cores, and gateways block on 8 | 1 | 11 | 27 | 25 | 15 | 2 to 3 |
+| 8 and 7, with the warm-up after the recovery | 1 | 16 | 44 | 43 | 8.5 | 1 to 3 |
+| **5 and 10** | 2 | 21 | 25 | 81 | 16 | 2 to 6 |
+| 5 and 10, and uncompressed segments are never deleted | 2 | 48 | 70 | 80 | 10 | 2 to 5 |
+| 4 and 10, and 3 for the log writers | 2 | 19 | 31 | 30 | 15 | 3 to 6 |
+
+- With the sets released, a recovering matcher's threads share cores with the leader's loops and the log writers.
+- With them kept, the compressors wait 2.5 times as long as they run. Snapshots then never end, and their writers lag.
+- With fewer than ten cores, gateways queue for 10 ms in every burst.
+- The faults of 70 to 81 ms have other causes. One fell into the first warm-up, which the benchmark now waits for. Two fell into 4 s in which every log write took 20 to 60 ms, beside
+  a snapshot. Such periods came with every layout.
+
+The choice has the lowest worst wait, which is the product's measure. It costs 0.8 ms at the median against spinning gateways, and a return is slower than with released sets.
+[The table of times](../measurements/where-the-time-goes-on-one-machine.md) has the result. A host with 36 cores needs none of it.
+
+| not built | reason |
+| --- | --- |
+| Gateways spin, and block only while a matcher of their host recovers | It should give the better median too. But snapshots alone fill three cores, and the nodes would have to agree on the state. |
+| `SCHED_IDLE` for background threads, on the gateways' cores | A process without privileges cannot undo it, and a busy host would starve a thread that a safepoint waits for. |
+| The warm-up after the recovery | It shortens the return by making a cold matcher electable. Its log writes then stalled for 30 to 70 ms. |

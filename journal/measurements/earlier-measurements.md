@@ -231,3 +231,117 @@ The first run of each is invalid, because the host was short of CPU.
 | CPU seconds of the whole run | 2,166 | 2,159 | 2,178 | 2,229 |
 
 Two faults of a kind cannot tell a cost from noise. The outage has no figure: in each of these runs, 65 to 93 first responses took over 2 s.
+
+## Releases 0.2.0 and 0.3.0
+
+The column *now* is 0.2.0 or a commit just before it. Its first rows are the medians of three runs of
+`steady failover --share-cluster --duration 12 --warm-up 6 --faults 12 --idle-restart` at 3651b97, alternating with 0.1.1, with at most 1% of steal time.
+
+### Latency, rate and restarts
+
+| measure | scenario | target | 0.1.1 | now | result |
+| --- | --- | --- | --- | --- | --- |
+| p50 | `steady` | 1.2 | 2.3 | 1.8 | missed |
+| p99 | `steady` | 2.5 | 6.2 | 4.9 | missed |
+| p99.9 | `steady` | 5 | 11.9 | 10.5 | missed |
+| Leader changes in 12 s | `steady` | | 0 | 2 | |
+| The gateways' CPU time per request, µs | `steady` | | | 80 | |
+| The five matchers' CPU time per request, µs | `steady` | | | 66 | |
+| A matcher's peak memory, MB | `steady` | 3,000 | 1,880 | 2,188 | met |
+| A gateway's peak memory, MB | `steady` | 512 | 463 | 489 | met |
+| Latency with HeartBtInt=1 | `steady --heartbeat 1` | As above | | | not measured |
+| The busiest idle matcher, % of a core | `idle` | 10 | | 19 | missed |
+| The busiest idle gateway, % of a core | `idle` | 10 | | 3.6 | met |
+| The matchers' highest rate with p99 under 10 ms for 2 s, requests/s, at f86a945 | `matcher-rate` | 1,200,000 | | 500,000 | missed |
+| The highest rate over FIX that held for 8 s, requests/s, at b50af05 | `max-rate` | 450,000 | | 310,000 | missed |
+| The same with 200 sessions † | `max-rate` | 800,000 | | None from 234,000 | missed |
+| The whole cluster serves again after a full day, s † | `cluster-restart` | 6 | | 14 | missed |
+| Rejects of a new cluster under the full peak † | `cold-start` | 0 | | 0 | met |
+| The p99 of its worst second † | `cold-start` | 10 | | 36 | missed |
+
+- † is one run on a development machine whose other jobs were suspended.
+- On a host that is shared with other work, try `spin_time_us = 0`. Before the gateways spun, `busy-host` had a p99 of 27.
+- **The matchers do not sustain 500,000/s.** Repeated for 4 s, that rate overloaded them.
+- Of three `max-rate` runs, one passed no rate under steal time, and one passed 366,000/s but did not hold it.
+- A matcher's memory reached 4 GB after 23 million requests without a close.
+- `idle` measured the 12 s that began 6 s after a load.
+- CPU time includes spinning.
+
+#### A matcher's restart
+
+One run each of `restarts --faults 1`, `lagging-matcher --day-reports 6000000` and `long-day`, with at most 1.6% of steal time and no
+violation. The build had the snapshot code of 169ba563, so it lacks today's faster log catch-up and load, and the lower disk estimate.
+0.1.1 has none of these scenarios. Times include the JVM's start, and the journal (`journal/decisions/restarts.md`) has the profiles.
+
+| measure | target | measured | result |
+| --- | --- | --- | --- |
+| A killed matcher counts towards the majority, s | 2 | 6.0 | missed |
+| It can lead, s | 8 | 9.1 | missed |
+| An empty matcher can lead, s | 12 | 18.1 | missed |
+| The worst second's p99 during a catch-up, in steady p99s of 7.8 ms | 1.5 | 5.5 | missed |
+| The same during snapshots | 1.5 | 5.9 | missed |
+| The median second's p99 during snapshots, likewise | | 0.7 | |
+| A lagging matcher on a disk of which the state needs 85% can lead, s | It catches up | 17.6 | met |
+| Orders refused in 33 million requests, on 16.9 GB a matcher | 0 on 16 GB | 159 | missed |
+
+#### Operator jobs and trading controls
+
+One run each at 0d1bfe7, and two of `backup` at 371691f. None had a violation or a refusal.
+
+| measure | scenario | target | measured | result |
+| --- | --- | --- | --- | --- |
+| Worst wait while 12 gateways are drained in turn; the brokers reconnect after 121 | `gateway-drain` | 221 | 148 | met |
+| The same while the sessions move back | `gateway-drain` | 221 | 375 | missed |
+| p99 during a backup of 68 s, in usual p99s | `backup` | 1.5 | 1.3 | met |
+| p99 at the gateway of a venue-wide drop copy, likewise | `venue-drop-copy` | 1.5 | 1.2 | met |
+| Steady p99 with all controls and regulatory fields on | `steady --controls` | | 8.1 | |
+| Median of 6 pauses, likewise | `failover --controls` | | 22 | |
+| Highest rate, likewise, requests/s | `max-rate --controls` | | 150,000 | |
+
+### Partial partitions and slow leaders
+
+The next targets are set for separate machines. Here the faults are injected on one, at 6e0df75. No request was refused. 0.1.1 lacks
+these scenarios.
+
+| measure | scenario | faults | target | now | result |
+| --- | --- | --- | --- | --- | --- |
+| Leader cannot send, maximum | `one-way-partition` | 4 | 100 | 68 | met |
+| Leader cannot receive, maximum | `one-way-partition` | 4 | 100 | 66 | met |
+| Leader cut off from all gateways, maximum | `gateway-partition` | 4 | 100 | 85 | met |
+| Leader cut off from a quarter of them, maximum | `gateway-partition` | 4 | 100 | 59 | met |
+| Leader short of CPU, maximum | `slow-leader` | 2 | 100 | 55 | met |
+| Time to replace a leader with a sudden network delay | `slow-leader` | 2 | 300 | 22 | met |
+| The same with a sudden fsync delay | `slow-leader` | 2 | 300 | 22 | met |
+| The same with a cap of 300 Mbit/s | `slow-leader` | 2 | 300 | 13 | met |
+| The same with a network delay that reaches 20 ms after 900 ms | `slow-leader` | 2 | 1,200 | 405 | met |
+| The same with such an fsync delay | `slow-leader` | 2 | 1,200 | 930 | met |
+| Worst wait in those five kinds | `slow-leader` | 10 | | 44 | |
+| Time that a matcher 30 ms away leads | `distant-matcher` | 6 | 1,000 | 0 | met |
+
+The targets ask for ten faults of a kind, so these maxima may be too low.
+
+### The cost of cluster version 4
+
+This table compares 0.2.0 with 0.3.0 (76f53def). Each ran three times,
+alternately, and no run had a violation or a refusal during its faults:
+
+```sh
+holdfast bench steady failover --share-cluster --duration 12 --warm-up 6 --faults 12 --idle-restart
+```
+
+| measure | 0.2.0, run 1 | run 2 | run 3 | 0.3.0, run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady p50 | 3.7 | 1.6 | 1.5 | 2.1 | 1.6 | 1.6 |
+| Steady p99 | 13.1 | 3.4 | 3.7 | 6.8 | 3.3 | 3.8 |
+| Steady p99.9 | 18 | 7.2 | 15 | 18 | 4.8 | 30 |
+| Median of 12 leader faults | 22 | 22 | 14 | 18 | 23 | 15 |
+| Worst of 4 kills | 37 | 23 | 19 | 33 | 24 | 27 |
+| Worst of 4 pauses | 27 | 26 | 23 | 57 | 54 | 12 |
+| Worst of 4 partitions | 26 | 25 | 27 | 40 | 33 | 26 |
+| A matcher's peak memory, MB | 2,228 | 2,209 | 2,196 | 2,332 | 2,300 | 2,304 |
+| A gateway's peak memory, MB | 492 | 482 | 486 | 509 | 504 | 507 |
+| CPU time of the whole run, s | 2,134 | 1,981 | 1,967 | 2,195 | 2,065 | 2,066 |
+| Time that the vCPUs waited for the host, s | 63 | 1.2 | 0.4 | 31 | 1.3 | 0.5 |
+
+The fixes cost about 4% of memory and of a run's CPU time. The steady latency and the median failover differ by less than the runs do.
+The two worst pauses of 0.3.0 took twice as long as any of 0.2.0, for an unknown cause.
