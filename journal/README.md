@@ -334,6 +334,7 @@ One bug each: its symptom, cause, fix and test.
 - [A deferred Reject was lost, and many of them blocked a cancel](bugs/bug-deferred-reject-is-lost.md)
 - [Deferred Rejects blocked a cancel for a whole outage](bugs/bug-deferred-rejects-block-cancel.md)
 - [Slow links made log time late](bugs/bug-delay-counts-as-slow-clock.md)
+- [A follower behind a congested link delayed a snapshot download](bugs/bug-delayed-follower-blocks-download.md)
 - [A delayed message confirmed reports that never arrived](bugs/bug-delayed-message-confirms-reports.md)
 - [A move that waited over 10 s did not move its session](bugs/bug-delayed-move-accepts-logon.md)
 - [A disabled session stayed connected until its resends ended](bugs/bug-disabled-session-keeps-resending.md)

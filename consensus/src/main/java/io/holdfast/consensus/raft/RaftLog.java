@@ -423,7 +423,10 @@ public final class RaftLog implements ReplicatedLog {
         snapshots.setRecovering(gate.isClosed() || replica.isPeerDownloading(nowNs));
         snapshots.doWork(leader.getNeededIndex(nowNs), server.isServing(nowNs), policy.checkSnapshotTurn(nowNs));
         for (Peer peer : replica.peers) {
-            if ((!peer.isReachable(nowNs) || peer.isDiskStalled) && !detector.isResuming(nowNs)) {
+            // The leader stays a source at any delay, so that one is left.
+            boolean isDelayed = peer.index != replica.getLeaderIndex()
+                    && peer.getRoundTripNs(nowNs) > config.timing().getStallTimeoutNs();
+            if ((!peer.isReachable(nowNs) || peer.isDiskStalled || isDelayed) && !detector.isResuming(nowNs)) {
                 installer.onMemberSuspected(peer.index, nowNs);
             }
         }

@@ -6,6 +6,7 @@ import io.holdfast.consensus.Role;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.stream.IntStream;
@@ -266,6 +267,30 @@ class CatchUpTest {
         }
 
         assertThat(cluster.getLog(follower).getSnapshotIndex()).isPositive();
+    }
+
+    /** The Statuses of the other followers are late but regular, so none of them is silent. */
+    @Test
+    void downloadsFromTheLeaderWhenTheOffersOfTheFollowersAreDelayed() {
+        SimulatedNetwork network = cluster.simulator.getNetwork();
+        for (long delayNs = 0; delayNs <= 1000 * MS; delayNs += 5 * MS) {
+            for (int distance = 2; distance <= 4; distance++) {
+                network.setLinkConditions(
+                        cluster.getNode(cluster.findFollower(distance)),
+                        node,
+                        LinkConditions.IDEAL.withDelayNs(delayNs));
+            }
+            cluster.runFor(10 * MS);
+        }
+        node.pause();
+        cluster.runFor(800 * MS);
+        long commitIndex = cluster.getLog(leader).getCommitIndex();
+        network.resetConnections(cluster.getNode(leader), node);
+        node.resume();
+
+        assertThat(cluster.waitUntil(
+                        "it has caught up", () -> cluster.getLog(follower).getAppliedIndex() > commitIndex))
+                .isLessThan(1000 * MS);
     }
 
     @Test
