@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,6 +23,8 @@ final class SequenceChecker {
     /** In a sort key, orders a gap fill before the other messages with its number. */
     private static final long NOT_GAP_FILL = 1L << 31;
 
+    private static final int NO_POSITION = -1;
+
     private final SessionHistory history;
     private final long epochOffsetNs;
     private final CheckOptions options;
@@ -31,6 +34,8 @@ final class SequenceChecker {
     private final IntArrayList messages = new IntArrayList();
     private final IntArrayList gapFilledMessages = new IntArrayList();
     private final IntArrayList discardedIndexes = new IntArrayList();
+
+    private final EngineQueue engineQueue = new EngineQueue();
 
     /** MsgSeqNum and event index of each message received since the last reset. */
     private final long[] sortKeys;
@@ -220,6 +225,7 @@ final class SequenceChecker {
             findings.addViolation(
                     ViolationKind.TEXT_TOO_LONG, event, "Text(58) exceeds " + Codes.MAX_TEXT_LENGTH + " characters");
         }
+        engineQueue.addMessage(event);
         boolean isGapFill = type == EventType.GAP_FILL;
         keepAliveIndexes.set(event.getIndex(), seqNum == previousSeqNum);
         previousSeqNum = seqNum;
@@ -238,6 +244,7 @@ final class SequenceChecker {
         }
         logonCount++;
         skippedSeqNums.addAll(recentSkippedSeqNums);
+        recentSkippedSeqNums.forEachInt(engineQueue::skipNumber);
         recentSkippedSeqNums.clear();
     }
 
@@ -277,6 +284,7 @@ final class SequenceChecker {
             nextSeqNum = Math.max(nextSeqNum, Math.max(seqNum + 1, gapFillEnd));
         }
         skippedSeqNums.clear();
+        engineQueue.resetNumbers();
         sortKeyCount = 0;
         highestSeqNum = 0;
     }
@@ -306,16 +314,27 @@ final class SequenceChecker {
                 && event.getBodyHash() == original.getBodyHash();
     }
 
-    /** Drops the reports with PossResend=Y that were seen before. Those without an ExecID are known by their body. */
+    /**
+     * Drops the reports with PossResend=Y that were seen before. Those without an ExecID are known by their body. A report that the
+     * engine has dropped takes the position of its first repeat that the engine has not.
+     */
     private int[] removeRepeats(LongHashSet repeatedIdentities) {
         Long2LongHashMap firstIndexes = new Long2LongHashMap(0);
         IntArrayList distinctMessages = new IntArrayList();
+        Int2IntHashMap droppedPositions = new Int2IntHashMap(NO_POSITION);
         for (int position = 0; position < messages.size(); position++) {
             history.getEvent(messages.getInt(position), event);
             int firstIndex = (int) firstIndexes.putIfAbsent(getIdentity(), event.getIndex());
             if (firstIndex == 0 || !event.hasFlag(Event.POSS_RESEND)) {
+                if (engineQueue.isDropped(event.getIndex())) {
+                    droppedPositions.put(event.getIndex(), distinctMessages.size());
+                }
                 distinctMessages.addInt(event.getIndex());
                 continue;
+            }
+            if (droppedPositions.containsKey(firstIndex) && !engineQueue.isDropped(event.getIndex())) {
+                distinctMessages.setInt(droppedPositions.remove(firstIndex), NO_POSITION);
+                distinctMessages.addInt(firstIndex);
             }
             findings.incrementCounter(Counter.REPEATED_REPORTS);
             repeatedIdentities.add(getIdentity());
@@ -329,7 +348,9 @@ final class SequenceChecker {
                 findings.addViolation(ViolationKind.ILLEGAL_REPEAT, event, "the body differs from " + original);
             }
         }
-        return distinctMessages.toIntArray();
+        return Arrays.stream(distinctMessages.toIntArray())
+                .filter(index -> index != NO_POSITION)
+                .toArray();
     }
 
     private long getEarliestCreationNs() {

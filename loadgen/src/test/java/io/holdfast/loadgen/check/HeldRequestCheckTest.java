@@ -229,6 +229,28 @@ class HeldRequestCheckTest {
         assertThat(findViolations()).isEqualTo(isResendRequested ? Set.of(ViolationKind.REPORT_GAP_FILLED) : Set.of());
     }
 
+    /** The expiry's first number is never received. The engine has delivered the reject before it only if that gap was filled separately. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesARejectAboveAGapAtItsRepeatOnlyIfTheGapFillHasSkippedIt(boolean isRejectSkipped) {
+        int gapSeqNum = nextSeqNum++;
+        Event cancel = sendRequest(EventType.CANCEL, order.getIndex());
+        receiveCancelReject(cancel, Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER);
+        int rejectSeqNum = nextSeqNum - 1;
+        logOn(BACKUP);
+        Event gapFill = appendEvent(EventType.GAP_FILL);
+        gapFill.addFlag(Event.POSS_DUP);
+        gapFill.setSeqNum(gapSeqNum);
+        gapFill.setRangeEnd(isRejectSkipped ? rejectSeqNum + 1 : rejectSeqNum);
+        Event expiry = receiveReport(order, Codes.EXPIRED);
+        expiry.setLink(0);
+        expiry.setExecId(1);
+        expiry.addFlag(Event.POSS_RESEND);
+        receiveCancelReject(cancel, Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER).addFlag(Event.POSS_RESEND);
+
+        assertThat(findViolations()).isEqualTo(isRejectSkipped ? Set.of() : Set.of(ViolationKind.ORDER_LOST));
+    }
+
     @Test
     void reportsOvertakenMassCancel() {
         Event massCancel = sendRequest(EventType.MASS_CANCEL, 0);
@@ -283,10 +305,11 @@ class HeldRequestCheckTest {
         return report;
     }
 
-    private void receiveCancelReject(Event request, byte ordStatus, int reason) {
+    private Event receiveCancelReject(Event request, byte ordStatus, int reason) {
         Event reject = receiveResponse(EventType.CANCEL_REJECT, request);
         reject.setOrdStatus(ordStatus);
         reject.setCode((byte) reason);
+        return reject;
     }
 
     private Event receiveResponse(EventType type, Event request) {
