@@ -318,6 +318,7 @@ One bug each: its symptom, cause, fix and test.
 - [A gateway ignored the day's start, so a notice dated a finished order wrongly](bugs/bug-clock-step-hides-finished-order.md)
 - [A backward clock step uses up a session's status credit](bugs/bug-clock-step-uses-up-status-credit.md)
 - [Closing a socket after a Logout discarded a lagging reader's output](bugs/bug-close-discards-unread-output.md)
+- [A close reclaimed reports that were written but never read](bugs/bug-close-reclaims-unread-report.md)
 - [A close restricted a firm that held 2% of the memory budget](bugs/bug-close-restricts-light-firm.md)
 - [A halt or disable erased the unapplied edits of its row](bugs/bug-command-erases-unapplied-edit.md)
 - [Commands failed at a leader change](bugs/bug-command-fails-at-leader-change.md)

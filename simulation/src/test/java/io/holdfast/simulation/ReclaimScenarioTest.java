@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** With a retention of 0, the second close reclaims a BusinessMessageReject only if it was delivered. */
+/** With a retention of 1 ms, the second close reclaims a BusinessMessageReject only if it was delivered, and a report only if it was confirmed. */
 class ReclaimScenarioTest {
     private static final MatcherSettings SETTINGS = new MatcherSettings(
             MatcherSettings.DEFAULT.sequenceLease(),
@@ -22,7 +22,7 @@ class ReclaimScenarioTest {
             MatcherSettings.DEFAULT.minFailureTimeout(),
             MatcherSettings.DEFAULT.snapshotThresholdBytes(),
             MatcherSettings.DEFAULT.tradingDay(),
-            new StorageSettings(Duration.ZERO, /* stopsOnLostReport= */ true, 0, 0));
+            new StorageSettings(Duration.ofMillis(1), /* stopsOnLostReport= */ true, 0, 0));
 
     private final ClusterPlan plan =
             Scenarios.createPlan(ClusterPlan.createConfig(3, 1, SETTINGS, GatewaySettings.DEFAULT)
@@ -82,6 +82,27 @@ class ReclaimScenarioTest {
         logOn(false);
 
         assertThat(countResentRejects()).isZero();
+    }
+
+    @Test
+    void resendsAReportThatWasWrittenButNeverReadAfterTwoCloses() {
+        logOn(false);
+        assertThat(countResentRejects()).isOne();
+        simulator.runFor(8 * SECOND_NS);
+        simulator.getNetwork().blockDirection(cluster.gateways.getFirst().node, broker.getNode());
+        broker.sendMessage("D", "11=A|55=SYM0|54=1|38=1|40=2|44=5|59=1");
+        simulator.runFor(SECOND_NS);
+        assertThat(broker.listMessages("150=0")).isEmpty();
+        broker.closeConnection();
+        simulator.runFor(SECOND_NS);
+        simulator.getNetwork().healAll();
+
+        closeDayTwice();
+        logOn(false);
+        broker.sendMessage("2", "7=2|16=0");
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("150=0")).hasSize(1);
     }
 
     private void logOn(boolean isReset) {

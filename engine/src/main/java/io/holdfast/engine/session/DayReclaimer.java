@@ -7,8 +7,8 @@ import io.holdfast.engine.store.SegmentTable;
 import io.holdfast.protocol.ClusterVersion;
 
 /**
- * Frees the delivered reports and local messages of closed days, one session after another, and marks the segments that
- * hold undelivered ones. Its steps are driven by the log, so every replica reclaims the same.
+ * Frees the confirmed reports and the delivered local messages of closed days, one session after another, and marks the segments that
+ * hold others. Its steps are driven by the log, so every replica reclaims the same.
  */
 public final class DayReclaimer {
     private static final int SESSION_ID = 0;
@@ -97,7 +97,11 @@ public final class DayReclaimer {
             // A drop copy that nobody has ever used would keep every report of its firm.
             table.waiveReports(sessionId, firstRecentIndex - 1);
         }
-        long firstRetainedIndex = Math.min(table.getDeliveredReportIndex(sessionId) + 1, firstRecentIndex);
+        // A retention of 0 asks for the space at once, which leaves a broker no time to confirm.
+        long reclaimableIndex = retention.getRetentionNs() == 0
+                ? table.getDeliveredReportIndex(sessionId)
+                : table.confirmations.getFinalReportIndex(sessionId);
+        long firstRetainedIndex = Math.min(reclaimableIndex + 1, firstRecentIndex);
         long sliceEndIndex = streams.getFirstReportIndex(sessionId) + REPORTS_PER_SLICE;
         streams.trimStream(sessionId, Math.min(firstRetainedIndex, sliceEndIndex));
         return firstRetainedIndex <= sliceEndIndex;
