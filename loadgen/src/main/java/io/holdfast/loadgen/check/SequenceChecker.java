@@ -136,7 +136,10 @@ final class SequenceChecker {
             }
             case LOGON_REFUSED -> recordRefusal();
             case LOGON -> recordLogon();
-            case DISCONNECTED -> countDisconnect();
+            case DISCONNECTED -> {
+                engineQueue.endConnection();
+                countDisconnect();
+            }
             case SENT_RESEND_REQUEST -> {
                 previousSeqNum = 0;
                 if (event.getCode() != 0) {
