@@ -91,6 +91,10 @@ public final class HeldRequestTable {
     /** Tells whether the HeldRequest {@code message} can never be admitted, also by a replica that is further ahead. */
     public boolean isSettled(DirectBuffer message) {
         loadRequest(message, 0);
+        if (isUnorderedRefusal()) {
+            return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
+                    && admitUnorderedRefusal() == SETTLED;
+        }
         return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
                 && !isInOrder()
                 && !isFirstOfLostEpoch()
@@ -139,7 +143,7 @@ public final class HeldRequestTable {
 
     /** Returns the highest OrderID that the request may affect, or {@link #SETTLED}. */
     public long admitLoadedRequest() {
-        if (held.firstSeqNum() == Messages.UNORDERED_FIRST_SEQ_NUM && request.refusal() == Reason.BUSINESS_REJECTED) {
+        if (isUnorderedRefusal()) {
             return admitUnorderedRefusal();
         }
         int sessionId = request.sessionId();
@@ -263,6 +267,10 @@ public final class HeldRequestTable {
         }
         long range = findLastRange();
         return range == UnsettledRanges.NONE ? SETTLED : ranges.getMaxOrderId(range);
+    }
+
+    private boolean isUnorderedRefusal() {
+        return held.firstSeqNum() == Messages.UNORDERED_FIRST_SEQ_NUM && request.refusal() == Reason.BUSINESS_REJECTED;
     }
 
     private boolean isVersion3Active() {

@@ -6,6 +6,7 @@ import io.holdfast.gateway.cancel.CopySender;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
+import io.holdfast.gateway.order.OrderCache;
 import io.holdfast.gateway.order.OrderTracker;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.protocol.ClusterVersion;
@@ -24,6 +25,7 @@ import io.holdfast.protocol.sbe.PendingNoticeDecoder;
 import io.holdfast.protocol.sbe.PendingNoticeEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,6 +43,7 @@ final class LateResponder {
     private final ResponseRun run;
     private final CancelClassifier cancels;
     private final CopySender copySender;
+    private final ShedReplaces shedReplaces;
     private final OrderTracker orderTracker;
     private final GatewayMetrics metrics;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
@@ -48,6 +51,8 @@ final class LateResponder {
     private final PendingNoticeEncoder noticeEditor = new PendingNoticeEncoder();
     private final PendingNoticeDecoder noticeDecoder = new PendingNoticeDecoder();
     private final UnsafeBuffer requestBytes = new UnsafeBuffer();
+    private final UnsafeBuffer clOrdId = new UnsafeBuffer();
+    private final UnsafeBuffer origClOrdId = new UnsafeBuffer();
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -62,6 +67,7 @@ final class LateResponder {
             ResponseRun run,
             CancelClassifier cancels,
             CopySender copySender,
+            ShedReplaces shedReplaces,
             OrderTracker orderTracker,
             GatewayMetrics metrics) {
         this.clock = clock;
@@ -70,6 +76,7 @@ final class LateResponder {
         this.run = run;
         this.cancels = cancels;
         this.copySender = copySender;
+        this.shedReplaces = shedReplaces;
         this.orderTracker = orderTracker;
         this.metrics = metrics;
     }
@@ -251,8 +258,21 @@ final class LateResponder {
         long orderId = noticeLength == 0
                 ? orders.findOrderIdBeforeClose(request, outbound.getReportIndex())
                 : noticeDecoder.wrapAndApplyHeader(notice, 0, headerDecoder).orderId();
-        copySender.holdRequest(
-                heldBytes, encodeHeldRequest(orderId, /* isClOrdIdInUse= */ false, outbound), clock.getNowNs());
+        sendCopies(orders.getCache(), encodeHeldRequest(orderId, /* isClOrdIdInUse= */ false, outbound));
+    }
+
+    /** Holds the HeldRequest in {@link #heldBytes}, after the refusals that decide where its ClOrdIDs lead. */
+    private void sendCopies(OrderCache cache, int heldLength) {
+        if (!shedReplaces.isEmpty()) {
+            request.sbeRewind().wrapClOrdId(clOrdId);
+            request.wrapOrigClOrdId(origClOrdId);
+            request.sbeRewind();
+            for (DirectBuffer text : List.of(origClOrdId, clOrdId)) {
+                shedReplaces.copyChain(
+                        request.sessionId(), cache.computeKey(text, 0, text.capacity()), clock.getNowNs());
+            }
+        }
+        copySender.holdRequest(heldBytes, heldLength, clock.getNowNs());
     }
 
     private boolean changesSubscription() {
@@ -270,7 +290,7 @@ final class LateResponder {
         requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         int length = encodeHeldRequest(orderTracker.findOrderId(orders.getCache(), request), isInUse, outbound);
         if (isConnected) {
-            copySender.holdRequest(heldBytes, length, clock.getNowNs());
+            sendCopies(orders.getCache(), length);
         } else {
             // A copy would overtake the requests before it, which have none.
             records.append(heldBytes, 0, length);

@@ -32,6 +32,7 @@ final class RequestShedder {
     private final ClusterClient client;
     private final RecordStream records;
     private final ResponseRun run;
+    private final ShedReplaces shedReplaces;
     private final BusinessRejectWriter rejects = new BusinessRejectWriter();
     private final UnsafeBuffer requestBytes = new UnsafeBuffer();
     private final UnsafeBuffer clOrdId = new UnsafeBuffer();
@@ -50,7 +51,9 @@ final class RequestShedder {
     /** The number that the reject of a request will get, while that request is leaving the queue. Otherwise 0. */
     private long currentRejectSeqNum;
 
-    RequestShedder(LoopClock clock, ClusterClient client, RecordStream records, ResponseRun run) {
+    RequestShedder(
+            LoopClock clock, ClusterClient client, RecordStream records, ResponseRun run, ShedReplaces shedReplaces) {
+        this.shedReplaces = shedReplaces;
         this.clock = clock;
         this.client = client;
         this.records = records;
@@ -77,7 +80,7 @@ final class RequestShedder {
                 break;
             }
             if (action == RefusalPolicy.Action.REFUSE) {
-                refuseRequest(flow, offset, outbound);
+                refuseRequest(flow, offset, orders.getCache(), outbound);
                 refusedCount++;
             } else {
                 addKeptKeys(orders.getCache());
@@ -142,10 +145,10 @@ final class RequestShedder {
         }
     }
 
-    private void refuseRequest(OrderFlow flow, int offset, OutboundSequence outbound) {
+    private void refuseRequest(OrderFlow flow, int offset, OrderCache cache, OutboundSequence outbound) {
         rejects.encodeUnavailableReject(request, BusinessRejectReason.OVERLOADED, clock.getEpochNs());
         if (request.requestType() == RequestType.REPLACE) {
-            appendRefusedReplace(outbound);
+            appendRefusedReplace(cache, outbound);
         }
         long inboundSeqNum = request.inboundSeqNum();
         currentRejectSeqNum = outbound.getNextSeqNum();
@@ -155,7 +158,7 @@ final class RequestShedder {
     }
 
     /** It precedes the reject's record, so it is durable before the reject. It has no copy, because a leader commits it. */
-    private void appendRefusedReplace(OutboundSequence outbound) {
+    private void appendRefusedReplace(OrderCache cache, OutboundSequence outbound) {
         requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         held.wrapAndApplyHeader(heldBytes, 0, headerEncoder)
                 .logonId(outbound.getLogonId())
@@ -163,6 +166,11 @@ final class RequestShedder {
                 .orderId(0)
                 .isClOrdIdInUse(Flag.FALSE)
                 .putRequest(requestBytes, 0, requestBytes.capacity());
-        records.append(heldBytes, 0, held.limit());
+        shedReplaces.appendRecord(
+                request.sessionId(),
+                cache.computeKey(clOrdId, 0, clOrdId.capacity()),
+                cache.computeKey(origClOrdId, 0, origClOrdId.capacity()),
+                heldBytes,
+                held.limit());
     }
 }

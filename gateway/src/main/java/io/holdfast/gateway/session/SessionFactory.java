@@ -87,8 +87,10 @@ public final class SessionFactory {
         orderTable.setDayStartSupplier(client::getReportedDayStartNs);
         run = new ResponseRun(clock, client);
         cancels = new CancelClassifier(records, orderTracker);
-        lateResponder = new LateResponder(clock, client, records, run, cancels, copySender, orderTracker, metrics);
-        shedder = new RequestShedder(clock, client, records, run);
+        ShedReplaces shedReplaces = new ShedReplaces(records, copySender);
+        lateResponder = new LateResponder(
+                clock, client, records, run, cancels, copySender, shedReplaces, orderTracker, metrics);
+        shedder = new RequestShedder(clock, client, records, run, shedReplaces);
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
 

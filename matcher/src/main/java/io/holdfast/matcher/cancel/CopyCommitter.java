@@ -158,7 +158,9 @@ final class CopyCommitter {
                     deferredSessionIds.set(order.sessionId());
                 } else {
                     proposalTimesNs.put(order.sessionId(), iterationNs);
-                    nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1);
+                    if (held.firstSeqNum() != Messages.UNORDERED_FIRST_SEQ_NUM) {
+                        nextSeqNums.put(held.logonId(), order.inboundSeqNum() + 1);
+                    }
                     batchLength = Messages.putItem(batch, batchLength, request, 0, request.capacity());
                     requireStoredOutcome(order, batchLength - request.capacity() + order.offset());
                 }
