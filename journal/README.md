@@ -326,6 +326,7 @@ One bug each: its symptom, cause, fix and test.
 - [Copies behind a lost held cancel waited for a Logon after their gateway had lost its disk](bugs/bug-copies-behind-a-gap-after-disk-loss.md)
 - [After `add-gateway`, held cancels were not copied to the brokers' backup](bugs/bug-copies-miss-backup-after-add-gateway.md)
 - [The wait for an outage's cancels ended on a gateway's outdated status](bugs/bug-copies-precede-first-status.md)
+- [A held cancel's copy overtook the record of a shed replace](bugs/bug-copy-overtakes-shed-replace.md)
 - [A refused Logon made QuickFIX C++ skip a fill](bugs/bug-counted-logout-skips-report.md)
 - [A gateway crash after a drain's Logout fired cancel-on-disconnect at once](bugs/bug-crash-after-drain-logout.md)
 - [An engine that logged out at the close never got its expiries](bugs/bug-crossing-logout-confirms-reports.md)
@@ -506,6 +507,7 @@ One bug each: its symptom, cause, fix and test.
 - [A leader stays although its link to one follower is too slow for the log (open)](bugs/bug-slow-link-keeps-follower-behind.md)
 - [A follower with a slow link kept a healthy matcher recovering](bugs/bug-slow-source-prolongs-download.md)
 - [A sparse state region took memory that no budget counted](bugs/bug-sparse-region-memory.md)
+- [A returning gateway's report fired another gateway's cancel-on-disconnect early](bugs/bug-stale-loss-report-cancels-early.md)
 - [A stall of a snapshot source was measured as a low rate](bugs/bug-stall-measured-as-slow-source.md)
 - [A short stall restarted a whole snapshot download](bugs/bug-stall-restarts-download.md)
 - [A stalled gateway I/O thread fired cancel-on-disconnect](bugs/bug-stalled-gateway-io-cancels-orders.md)

@@ -3,6 +3,7 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
+import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,22 @@ class GatewayLossScenarioTest {
         venue.endFaults();
         venue.runForMs(500);
 
+        assertThat(countRestingOrders()).isZero();
+    }
+
+    @Test
+    void ignoresTheReportedSilenceFromBeforeTheGatewayWasLastHeard() {
+        SimulatedNetwork network = venue.simulator.getNetwork();
+        network.isolate(venue.backup);
+        venue.runForMs(6000);
+        for (MatcherMember matcher : cluster.matchers) {
+            network.heal(venue.backup, matcher.node);
+            network.partition(venue.primary, matcher.node);
+        }
+
+        venue.runForMs(2500);
+        assertThat(countRestingOrders()).isOne();
+        venue.runForMs(1000);
         assertThat(countRestingOrders()).isZero();
     }
 

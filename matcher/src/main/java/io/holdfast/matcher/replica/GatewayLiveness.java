@@ -108,7 +108,9 @@ public final class GatewayLiveness {
 
     /** Unlike {@link #getSilenceNs}, this covers the time before {@link #resetSilence} and before this process. */
     public long getReportedSilenceNs(int clientId) {
-        return getLossReports(clientId).getConfirmedSilenceNs(runningTimeNs);
+        long reportedNs = getLossReports(clientId).getConfirmedSilenceNs(runningTimeNs);
+        // The reporter may have been cut off itself, while this node still heard the gateway.
+        return wasHeardWithin(clientId, reportedNs) ? lastIterationNs - freshInputTimesNs.get(clientId) : reportedNs;
     }
 
     public void setReachable(int clientId, boolean isReachable) {
