@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.session.SessionListener;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.Receipt;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -228,6 +229,16 @@ class HeldRequestTest {
         assertThat(takeReports()).containsExactly("D:0", "a:4", "R:8");
     }
 
+    @Test
+    void linksNoRepeatOfARefusedReplaceToALaterOrderWithItsOrigClOrdId() {
+        fixture.applyRequests(PRIMARY, encodeShedReplace(6, "R", "K"), encodeOrder(1, 7, "K"));
+
+        fixture.applyRequests(PRIMARY, encodeShedReplace(6, "R", "K"), encodeCancel(1, 8, "r", "R", false));
+        fixture.applyRequests(PRIMARY, encodeCancel(1, 9, "k", "K", false));
+
+        assertThat(takeReports()).startsWith("K:0").endsWith("k:4").doesNotContain("r:4");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void linksAReplaceThatWasRefusedUnderOverloadBehindTheCopyOfALaterCancel(boolean hasMoved) {
@@ -280,7 +291,9 @@ class HeldRequestTest {
                         seqNum,
                         clOrdId,
                         origClOrdId,
-                        request -> request.requestType(RequestType.REPLACE).refusal(Reason.BUSINESS_REJECTED)));
+                        request -> request.requestType(RequestType.REPLACE)
+                                .refusal(Reason.BUSINESS_REJECTED)
+                                .receipt(Receipt.packReceipt(EngineFixture.getTimestampNs(1_000_000), 0))));
     }
 
     private void closeDay() {

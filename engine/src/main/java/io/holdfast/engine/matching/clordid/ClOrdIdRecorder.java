@@ -99,7 +99,7 @@ public final class ClOrdIdRecorder {
 
     /** The first committed use keeps the ClOrdID. Only the replace's own resend yields, if it found no order. */
     private void recordRefusedReplace(Request request, int firstUse) {
-        if (firstUse != 0 && (clOrdIds.getOrder(firstUse) != 0 || !positions.isOfRequest(request, firstUse))) {
+        if (firstUse != 0 && (clOrdIds.getOrder(firstUse) != 0 || !positions.isOfResend(request, firstUse))) {
             return;
         }
         int order = resolver.findAmendedOrder(request);

@@ -137,6 +137,11 @@ public final class RequestPositions {
                 && getSeqNum(position) + excessSeqNums.getValue(clOrdId / HANDLES_PER_TEXT, 0) == request.sentSeqNum;
     }
 
+    /** Tells whether {@code clOrdId} is that of the broker's resend of {@code request}, and not of a repeat of its record. */
+    boolean isOfResend(Request request, int clOrdId) {
+        return (positions.getValue(clOrdId / HANDLES_PER_TEXT, 0) & RESENT_BIT) != 0 && isOfRequest(request, clOrdId);
+    }
+
     private boolean hasExcessSeqNum(int clOrdId) {
         return excessSeqNums.getSparseFlag(clOrdId / HANDLES_PER_TEXT, 0);
     }
