@@ -10,13 +10,13 @@ reject or a pending notice, whose records went ahead of all orders and cost abou
 | part | class | does |
 | --- | --- | --- |
 | Admission window | `AdmissionWindow` | Keeps the leader's apply backlog at 25 to 50 ms, so that the queue forms in the gateways. |
-| Fair queue | `TransmitScheduler` | Start-time fair queueing by firm. Urgent requests go oldest first, in up to seven of eight slots. |
+| Fair queue | `TransmitScheduler` | Weighted fair queueing by firm, ranked by finish time. Urgent requests go oldest first, in up to seven of eight slots. |
 | Heavy firms | `OverloadMonitor` | Names the firms above an equal share, and weights each by its requests at all gateways. |
 | Trigger | `OverloadDetector`, `InputBacklog` | A growing queue that has brought a second's work, or a wait of 1 s (1.35 s in the socket). |
 | Rejects | `SheddingPolicy` | Rejects the orders of the firms that are shed, in [runs](response-runs.md), and makes the rest of their queues urgent. |
 
 No part estimates the capacity to set a rate. Each round trip, a gateway multiplies its window by `1 + (g − e)/2`. `e` is the backlog beyond 25 ms over the round's
-length, and the same at every gateway. `g` is `0.6/√v`, where `v` is what one waiting firm got in that round, plus up to 0.3 for the wait of the urgent requests.
+length, and the same at every gateway. `g` is `0.6/√v`, where `v` is what one waiting firm got in that round, plus up to 0.45 for the wait of the urgent requests.
 At the equilibrium `g` is the same everywhere too, so the rate is fair across gateways without a message about demand.
 
 ## Options that were not built
@@ -102,13 +102,86 @@ The lightest firms of that distribution send 1.15 equal shares at that load, so 
 
 ## The second version on real processes
 
-[The performance page](../../docs/performance.md#overload) has the figures. They did not alternate with the first version, whose capacity search gave 62,273/s where
+At 1.5 and 3 times the capacity, a cancel's p99 was 1.1 to 1.7 s, and the five lightest firms had 14 to 458 rejects and a p99 over 1 s. The runs did not alternate with the first version, whose capacity search gave 62,273/s where
 the second's gave 27,006/s, so the two do not compare, and no change's own gain was measured there. No first response took over 2 s any more. The collapse had 411 rejects
 instead of 494,957, but its competing load had moved to a process of its own in between.
 
 The waits are still missed, for a cause that the simulation lacks. The answers per half second show the two shared cores' rate falling to a quarter every few seconds.
 Each fall is an onset, and the trigger then waits for a second's work at the previous, higher rate. A trigger that stays armed for some seconds after an overload would shorten
 those waits. It was not built, because it would reject part of a burst that takes under a second.
+
+## The third version
+
+### Where the time went
+
+The nodes' metrics, read once a second, gave these causes. "Separate machines" are 29 virtual machines of 8 vCPUs with a median steal time of 7%:
+5 matchers, 24 gateways and 10,000 sessions, at up to 400,000 requests/s.
+
+| observation | cause | change |
+| --- | --- | --- |
+| On separate machines, every healthy gateway had about 410 requests in flight, whatever its demand. | That is its 24th of the 2 MiB byte window, so the admission window divided nothing. | In an overload a gateway adds three times its grant, up to 192 KiB. |
+| Six gateways with the same load had 170 in flight, 2,400 notices a second and a mean response of 780 ms, against 135 ms. | Their late responses took the rest of the byte window, which kept their cancels late. The backlog fed itself at each gateway. | The same |
+| With the larger windows, a round trip took 155 ms at an apply backlog of 50. | The log holds at most eight unapplied entries, and the queue had moved before it. | The backlog includes the unproposed commands. |
+| Simulated light firms had rejects. | One interval of 500 ms holds about 80 of their requests, so a burst named them heavy. The runs' records also lowered the equal share. | Each interval keeps half of the earlier counts, and a run counts as a request. |
+| Their p99 was 400 to 500 ms in the first seconds. | They counted as light only once the overload was certain, and then queued behind every heavy firm with the same start time. | The heavy firms are named after 150 ms, and the queue ranks by finish time. |
+| At 3 times, the busiest session had first responses after 2 to 3 s. | Its input was suspended at 1,024 waiting cancels. | 8,192 |
+| On two shared cores, the leader applied between 17,000 and 130,000 requests/s. | The five matchers' background threads shared those cores, probably with the first evictions and snapshots. Three matchers without those threads kept 50,000 to 70,000 on one core. | The benchmark confines only the event loops and log writers. |
+
+On separate machines the larger windows alone left one gateway with over 200 notices a second, whose machine was short of CPU, instead of eight.
+With the unproposed commands counted too, 7% of 300,000 requests/s were refused, against 56% at first. That run had other commits and less load before that step, so the gain is not this work's alone.
+
+### Each change
+
+Each row is one seed of the simulation: 400 sessions of 40 firms at 3 gateways, a capacity of 10,000 requests/s, a byte window of 80 KiB, and the
+first 5 s at 1.5 times the capacity. Each row after the second leaves one change out of it.
+
+| build | accepted | cancel p99, ms | light firms' rejects | their p99, ms |
+| --- | --- | --- | --- | --- |
+| The second version | 41,037 | 629 | 223 | 459 |
+| All changes | 41,560 | 799 | 0 | 212 |
+| Without the ranking by finish time | 41,850 | 744 | 0 | 216 |
+| Without the early names | 41,588 | 681 | 0 | 239 |
+| Without the smoothed counts | 41,161 | 788 | 0 | 192 |
+| Without the larger byte window | 41,453 | 850 | 0 | 214 |
+| Without the longer runs behind waiting urgent requests | 41,410 | 927 | 0 | 257 |
+| With the window's growth capped at a wait of 300 ms, as before | 41,578 | 841 | 0 | 217 |
+| Without letting light firms fill the admission window twice, which was therefore removed | 41,767 | 751 | 0 | 227 |
+
+The changes for light firms overlap, so none shows much alone, and the heavy firms' cancels pay for them. Other loads separate these:
+
+| change | load | without | with |
+| --- | --- | --- | --- |
+| The smoothed counts | 1.7 times, a tenth from one session | 261 rejects of light firms in 6 s | 0 in 5 s |
+| The larger byte window | 1.7 times, two fifths from one session | Cancel p99 497 ms | 227 ms |
+| The larger byte window, the ranking, the early names and the light firms' double window | 1.7 times, a tenth from one session | 5,470 notices | 100 |
+| The same, and a trigger that uses the last 200 ms of the rate within 10 s of an overload | 1.5 times, and the rate alternates between 1 and 2.5 times every 2 s | 90 notices, cancel maximum 1,488 ms | 0 notices, 1,089 ms |
+| 8,192 waiting cancels instead of 1,024, with all the others | 3 times, a tenth from one session | First responses after over 2 s | None |
+
+Late responses now join runs also under a committing leader. That was not measured alone.
+
+### What stands in the way
+
+- **The onset.** A burst of under a second must not be refused, and a session's cancel must not overtake its orders. So the heavy firms' cancels of the first
+  second wait up to about 1 s. The queue then drains with what the cancels, replaces and runs leave of the capacity, which took 2 to 3 s in the simulation. From then on the cancel p99 was 160 ms.
+- **Work that cannot be shed.** A cancel and a refused replace each cost a request. With a quarter cancels and an eighth replaces they are 112% of the capacity at 3 times,
+  for as long as resting orders last. The cancels then get notices after 1.4 s, and their holds go ahead of the light firms.
+- **Slow sessions.** A run costs about a request, and most of 4,000 sessions send under three orders in the 80 ms that a cancel waits for one.
+
+### The audit was shed
+
+Runs at half of the capacity had up to 50,000 rejects, all for the audit's status requests after the load. One matcher with 400 sessions and 55 s at 100,000 requests/s repeated it.
+Each row adds to those above it, and is one run on a busy machine.
+
+| cause | change | rejects |
+| --- | --- | --- |
+| | None | 49,540 |
+| The busiest firm's [history reads](order-history.md) slowed it to 1,000 reports/s, with 2,048 outstanding. | A read is charged only while orders arrive. | 10,089 |
+| A shrinking admission window moves requests into the gateways' queues, which the trigger counted as growth. | It counts all uncommitted requests. | 50,382, and 599 notices |
+| One session took its thread's whole window. | The audit has 64 outstanding for each session. | 47,475 |
+| The engine answers only 13,000 to 40,000 such requests a second, so some firms waited over 1 s behind 8,192. | The audit has 2,048 outstanding. | 0 |
+
+A sender that waits for its answers replaces each reject at once, so one shed firm makes the leader overloaded, and the count says little about the cause. Only the last
+row is certain to have been necessary. The first run also had first responses after 2.1 s.
 
 ## After an outage
 
@@ -138,10 +211,19 @@ The last column prevents the leadership transfers of a recovery. Those help in t
 - The window ignores the followers' apply backlog, so all of them can fall behind a saturated leader.
 - It also ignores a queue in the network. With every matcher's egress at 30 Mbit/s, a simulated overload had 10 leader changes in 5 s.
 - With 60 ms fsyncs at 7,000 requests/s, the late responses after an outage ended in two simulated runs, and lasted until the load's end in a third.
-- Overload seeds beyond those of the tests can fail. Of 35000000048 to 35000000127, the first version failed 4. Of 35000000036 to 35000000127, 8f345843 fails 2, both with a response after over 2 s.
-  In 35000000058 the reject left in time, but behind a gap whose resend got 80 messages/s from the overloaded matchers. In 35000000087 a cancel got no notice at a
-  gateway that was cut off a second after the Logon, probably because its order was not loaded yet.
-- Two seeds failed on a development state, and pass now only because the timing has shifted. In 35000000063 a journal with the only copy of a held cancel was not committed within the 3.7 s
-  that its gateway had a leader, and its disk was then wiped. That is a stated limit, which the checker did not excuse. In 35000000058 a reject that two resets had repeated reached the broker
-  after a later request's outcome. That outcome had passed an unfinished resend, so the numbers were probably in order.
+- Overload seeds beyond those of the tests can fail. All of 35000000300 to 35000000499 pass on 2461edb4, and the table has the failures that were traced.
 - Seed 9000001236 once had a response after over 2 s, on an unrecorded commit. It passes on six commits from that period.
+
+## Failed seeds
+
+| seed | finding | result |
+| --- | --- | --- |
+| 35000000063, on a state that was not kept | A held cancel was lost with its gateway's disk, 3.7 s after a leader had returned. That was no gap of the checker: a gateway copied the requests that no node had confirmed only while it had no leader. | `HeldCopyScenarioTest` repeats that loss. Fixed. A simulated recovery took 2.2 s with copies to every matcher, and 1.1 s with copies to one node, which was chosen. |
+| 35077000034 | Input was suspended while the oldest request waited for an election, and a suspension restarts the deadline. | Fixed |
+| 35000000058 | The reject reached the socket after 375 ms, above a gap. The checker took that time only if the gap was filled later. | Checker corrected |
+| 35077000022 | Requests waited behind a gap whose ResendRequest the broker had discarded. The checker allowed that only for those sent after it. | Checker corrected |
+| 35000000087 on 8f345843, and 35077000007 | A cancel that named a pending or refused request had no notice, soon after a Logon. That matches the known issue of finished orders that are still loading, which an overload prolongs. | Open |
+| 35000000201 and 35000000231, on a development state | The learners were still catching up after 20 s of load. A cancel had no notice; that was not traced. | Open |
+
+A real run showed a wrong link. A replace that named a refused order had used up its ClOrdID without an order. The broker then sent that order again, and a restarted gateway
+replayed the replace's record, which linked its ClOrdID to the new order. Now only the broker's own resend yields to the record.
