@@ -45,7 +45,15 @@ OrderIDs, one a step, and merges them as it publishes. One sort of 10 million wo
 | Encode all books between two batches | Stalls the live feed for the whole encoding. |
 | A second copy of the books on a thread that pauses | Doubles the memory and the work of every message. |
 | Encode an instrument just before its next change | One deep book stalls the feed. |
-| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page, and each reader encodes 1,024 orders a step; with 512, a snapshot under peak load took 3.3 s, and with 1,024 it took 3.4 s on a host with more steal time, so no gain is shown. |
+| **Pages of 128 orders, copied on write** | Chosen. A capture copies one reference a page. |
+
+| who encodes it | 2 million orders at 300,000 requests/s |
+| --- | --- |
+| The feed's loop, 512 orders an iteration | 3.3 s |
+| The same with 1,024 | 3.4 s, on a host with more steal time |
+| **A worker, 4,096 orders a chunk** | 1.0 to 2.6 s in four runs. Chosen. |
+
+The live feed's longest silence is still 6 to 17 ms longer during a snapshot. The builder then copies nearly every page once, 88 MB in all, which is the likely cause.
 
 SoupBinTCP 3.0 has no unsequenced packet from the server. So a snapshot is a SoupBinTCP session of its own, named `SNAPSHOT`.
 
@@ -73,7 +81,22 @@ samples were in its hash maps and linked records. It now reads ahead for 64 even
 1,440 to 2,580 ns of CPU before (median 2,100) and 1,130 to 1,450 ns after (median 1,310), in four alternating runs of three rounds. The subscriber that verifies
 the books took 58% of a core there, so it may fall behind at three times the rate; it is not timed.
 
-The p99 to a subscriber is still about 130 ms beside a median of 8 ms. That stall is untraced; the learner's own snapshot is the first suspect.
+Two thirds of the builder's samples are still cache misses. An arrival number in each record, with a sort for each snapshot, would replace the list in time order and
+two misses of each removal. It is not built, because the builder is [a tenth of the feed's latency](../measurements/market-data.md#where-the-time-goes).
+
+## The learner's disk and snapshots
+
+| option | result |
+| --- | --- |
+| Write the log at once, as a voter does | The orders' p50 was 9.4 ms and their p99 19 ms. |
+| **Write it every 20 ms or 256 KiB** | 7.3 and 15 ms. Chosen. Both rows are medians of seven interleaved phases of 1 s. |
+| Take a snapshot when it is due | At 300,000 requests/s one ran for half of the time. The feed lagged by 0.2 to 1.2 s in each, with 5,534 disconnects in 45 s. |
+| **Postpone it by up to a minute while the engine is over 40% busy** | No snapshot and no disconnect for 59 s, and a p99 of 122 ms. The next one stalled the engine for 7 s. Chosen, because a shorter peak passes undisturbed. |
+| Postpone it without a limit | Not built. The log and the replay after a restart would grow by 2 GB a minute. |
+| Smaller steps of the snapshot's scan | Not built. In a profile, all copying of pages was under a tenth of a core. |
+| Adopt a voter's image without loading it | Not built. It would remove the stall, but the learner's report segments must then match that image's. |
+
+A snapshot that starts just before a peak still runs into it. The threshold of 40% is not tuned.
 
 ## A learner's death
 
