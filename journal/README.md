@@ -13,6 +13,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Backup and forced recovery](decisions/backup.md)
 - [Measuring and injecting faults on one machine](decisions/bench-and-chaos.md)
 - [Cancelled makers](decisions/cancelled-makers.md)
+- [The memory of the load generator's checker](decisions/checker-memory.md)
 - [Which replica stops when checksums differ](decisions/checksum-vote.md)
 - [Reconnect timeouts across a clock step](decisions/clock-steps.md)
 - [Every ClOrdID of an order leads to it](decisions/clordid-aliases.md)
@@ -97,6 +98,7 @@ Runs and profiles, the worse ones included.
 - [Commit 03452766 against release 0.3.0](measurements/before-deferred-evictions.md)
 - [A venue from the release archive alone](measurements/deployment-from-the-archive.md)
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
+- [Why the engine is slower in a cluster](measurements/engine-in-a-cluster.md)
 - [Attempts to break the feeds, load shedding, the order history and sites](measurements/feeds-overload-history-and-sites-check.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
 - [The independent check](measurements/independent-check.md)

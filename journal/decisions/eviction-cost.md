@@ -62,8 +62,8 @@ Moving work does not help a leader at the venue's peak, whose backlog is mostly 
 The cost is 0.3.0's for as long as the orders wait. In a saturated day of 100 million requests, a snapshot took 6.4 to 6.8 s. Without deferral, on another machine, it took 2.1 to 2.5 s.
 
 With all steps but the session row's, two runs of `steady` on one cluster had a p50 of 3.6 and 3.0 ms and a p99 of 43 and 11 ms, with 2% of steal time and
-4 and 1 false elections. That is not yet 0.3.0's. [Performance](../../docs/performance.md#the-engine-alone) has the engine's rates of that commit. With the helper thread they
-are lower than the 0.70 above. Trade cancels, auctions and order terms were added in between, but the runs were on different hosts, and those features' cost was not isolated.
+4 and 1 false elections. That is not yet 0.3.0's. That commit did 0.55 million requests/s with the helper thread, and 0.78 without evictions, against 0.95 for 0.3.0. The first
+is lower than the 0.70 above. Trade cancels, auctions and order terms were added in between, but the runs were on different hosts, and those features' cost was not isolated.
 On one thread and without evictions, everything since 0.3.0 costs 8%.
 
 ## Inside a cluster
@@ -88,16 +88,14 @@ No single part explains that. Its engine loop at 300,000 requests/s, without con
 | Loading and admitting the request | 7 |
 | The loop's timers and polls | 18 |
 
-Delivery on another thread would gain under a tenth. Guesses for the rest, none of them tested: the links and the log evict the shared L3 cache,
+Delivery on another thread would gain under a tenth. Guesses for the rest, which were [tested later](../measurements/engine-in-a-cluster.md): the links and the log evict the shared L3 cache,
 a spinning thread shares the physical core, and the node's warm-up fixes the compiler's profile.
 
 The compressor takes 1.2 to 1.7 µs of another core for each request, on every matcher.
 
 ## Not done
 
-- The index of the evicted keys loads on one thread.
 - The snapshot threshold follows the image, so deferred orders also lengthen a restart's replay.
-- The load generator has at most 32,767 instruments, so the failover with 50,000 could not run.
 
 ## The two timeouts of `matcher-day`
 

@@ -84,7 +84,25 @@ No single part was left to remove: the walk of the finished list took 7%, the in
 
 Memory is 12 to 14 bytes a request by calculation, against a target of 10: about 10 for a ClOrdID, 4 for an OrderID and 16 for a block.
 
-The index loads on one thread. A restart after 50 million requests took 15.5 s with its replay; the load was not timed apart.
+A day of 300 million requests measured 13. No way to 10 was built; these are calculated:
+
+| option | bytes a request | why not |
+| --- | --- | --- |
+| Entries of 7 bytes with a shorter fingerprint | 11.5 | One false hit in 550 requests after a billion, each of which stops matching for a read. |
+| Entries of 7 bytes whose slot implies the fingerprint's high bits | 11.5 | It rewrites the structure that keeps the duplicate check exact, and still misses. |
+| Entries of 6 bytes like that, with the block's number | 10 | It also needs removals at each restore, and blocks of few orders would shorten the fingerprint. |
+| No array of OrderIDs | 11 | A cancel of a finished order by its OrderID would scan the day's index pages. |
+
+The floor for this design is 7.5: 20 bits against false hits, 26 for the record and 1.4 of overhead for each ClOrdID, and 26 bits for every second request's OrderID.
+
+## Loading the index
+
+| option | outcome |
+| --- | --- |
+| On the event loop | The first version. A restart after 50 million requests took 15.5 s with its replay; the load was not timed apart. |
+| Workers append to one table with atomic counters | Not built. Each key would move a counter's cache line, and the table's region cannot grow under several writers. |
+| Each worker decodes all pages, and keeps its shards' keys | Not built. It multiplies the decoding. |
+| Eight partitions with a region each; the worker that has read 128 pages decodes them, and appends 1,024 keys at a time under a partition's monitor | Chosen. The sort then runs on the same workers. Matching on one thread was unchanged: 2.25 and 2.07 µs against 2.36 and 1.93, in simultaneous pairs on a busy machine. |
 
 ## Charging the reads
 
