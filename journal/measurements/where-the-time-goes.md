@@ -4,34 +4,62 @@ The question for separate machines: with 5 matchers at three sites, 24 gateways 
 through a leader kill, and in which phase and on which machine does a request wait? One machine cannot answer it, because 29 nodes and their
 generators share its 32 cores and its one disk.
 
-The runs are at b91df8d7 on 29 virtual machines of 8 vCPUs, with controls on and 2 million resting orders. The round trip between any two is about 2 ms, through
-a user-space tunnel. **They are below the exchange's size** in having 32,000 instruments instead of 50,000, and no learner. Each gateway's brokers run on its machine, and check
-their own sessions. Steal time was 12% at the median machine and 47% at the worst. Times are in ms, and *a / b / c* is when half, 90% and the last of the 24 gateways had finished.
+The runs are at ddabc5f6 on 29 virtual machines of 8 vCPUs (AMD Zen 3), with controls on, 50,000 instruments and 2 million resting orders. **That is below the exchange's size** in the resting orders, and in
+having no learner. The round trip between any two machines is about 2 ms, through a user-space tunnel. Each gateway's brokers run on its machine, and check their own sessions. At 150,000/s, steal time was 3% at the
+median machine and 27% at the worst, and 0 to 10% at the matchers. Times are in ms, and *a / b / c* is when half, 90% and the last of the 24 gateways had finished.
 
 | what | measured | limit, and how it is counted | why |
 | --- | --- | --- | --- |
 | **The job** | | | |
-| 300,000/s for five minutes | Not held. 230,000 to 280,000/s were applied, and the run was cut to 70 s. | 300,000/s for this engine: one core, at the 3.3 µs that a request takes on a quiet follower before evictions | The leader's match thread is saturated. |
-| 600,000/s for a minute | Not held. After the kill, 60,000 reports/s and waits of over 30 s. | The same | Refusals cost the match thread too. |
-| 150,000/s for five minutes | Not held: 14% refused, with three kills and seven pauses | | Evictions begin after 17 million requests and take about 40% of the capacity. Three matchers had 10 to 33% of steal time. |
-| Highest rate without a refusal | 200,000/s for 20 s before the evictions; 0.3.0 held 250,000/s | | |
-| **A request at 150,000/s,** first 10 s | p50 14, p99 95 | 4.6: two round trips and one log write | |
-| Each gateway's p99 | 47 / 123 / 181 | | The gateway's own steal time: 16 to 22 below 10%, and 113 to 181 above 40% |
-| Waiting in the gateway for the next batch, the window or a core | 3.3, 23% of a mean of 14.6 | 0 | |
-| Sending: gateway to leader and back | 6.4, 44% | 2 | The tunnel, and steal time at either end |
-| Sending: leader to a majority and back | 3.0, 21% | 2 | |
-| On disk: the log write | 0.55, 4% | 0.55 | |
-| Computing, and waiting for the match thread | 1.3, 9% | 0.003 | Over 37 s with snapshots and a slower leader it was 7.6, and the gateways' windows then added 23. |
-| **Machines at 150,000/s** | | | |
-| The leader | Match thread 61% busy. 4.9 of 8 cores in use, of which 0.9 in its system calls and 1.2 in the tunnel and the kernel. Disk 34% busy, with 84 MB/s. Sends 290 Mbit/s. | | Its other loops spin, waiting for messages. |
-| A follower | Match thread 50% busy on a quiet machine, and 85 to 94% with 12 to 20% of steal time. Disk 35 to 53% busy. | | |
-| A gateway | Under one core, mostly spinning for the leader's reports. Disk 1% busy. Sends 4 Mbit/s. | | |
-| **A leader's kill** at 150,000/s, after 60 s | | | |
-| Detection, agreement, vote, first commit | 8, 3, 5, 10 | 8, 0, 2.6, 2.6: the timeout, and twice a round trip and a write | |
-| The gateways send to the new leader | 13 / 15 / 21 | 9 | |
-| Their requests in doubt are settled | 83 / 132 / 154 | 15 | The new leader works off the backlog with the part of its core that the live load leaves. |
-| Worst wait at the brokers | 102 / 152 / 465; without a fault 21 / 53 / 163 | 15 | The last had 51% of steal time. |
-| The same for a kill after 160 s | 1,690 / 1,835 / 3,004 | 15 | The election ignores the apply lag, and its winner was a second behind. Another matcher was current. |
-| **The killed matcher's return,** s from its start | | | |
-| The JVM runs; the snapshot is loaded | 0.9; 2.5 | 0.9; 1.5 | |
-| It votes again | 34 after the first kill, 86 after the second, and over 80 after the third | 7: a replay of 20 s of log at four times the live rate | Its snapshot was 45 to 80 s old, because snapshots of 1 to 3.8 GB take 10 to 75 s and queue. It replays at 1.3 to 2 times the live rate, and writes a snapshot meanwhile. |
+| 150,000/s for five minutes, with ten pauses and two kills | No refusal for 100 s, then 1.8% | 260,000/s before the evictions and 165,000/s with them: one core, at a quiet follower's 3.9 and 6 µs a request | Evictions begin after 17 million requests. Snapshots of 2 to 4 GB and steal time take the rest of the core. |
+| **A request at 150,000/s,** from 2 to 19 s | p50 15, p99 32 | 4.4: two round trips and one log write | |
+| Each gateway's p99 | 32 / 35 / 37 | | The last had 12% of steal time. In an earlier run it was 113 to 181 above 40%. |
+| Waiting in the gateway for its next batch | 1.0, 7% of a mean of 14.8 | 0 | |
+| Sending from the gateway to the leader and back, and waiting for the next entry | 5.6, 38% | 2 | The tunnel |
+| Sending from the leader to a majority and back | 4.4, 29% | 2 | The tunnel |
+| On disk: the log write | 0.4, 3% | 0.4 | |
+| Waiting for the match thread, and computing | 3.5, 23% | 0.004 | It is 72% busy, and the load doubles for 5 ms in every 100. |
+| The same load with evictions, from 100 to 300 s | p50 31, p99 560 | | Of a mean of 76 until 210 s, 30 are waiting for the match thread, and 43 for the gateway's window, which follows it. |
+| **The machines at 150,000/s** | | | |
+| The leader | Match thread 72% busy, and 90% with evictions. 5.1 of 8 cores: 2.9 in user mode, 0.9 in system calls, 1.3 in the tunnel and the kernel. Disk 24% busy with 87 MB/s. Sends 300 Mbit/s. | | Its other two loops mostly spin, waiting for messages. |
+| A follower | Match thread 58 to 71% busy, and 87 to 96% with evictions. 3.6 cores. Disk 22 to 29% busy. | | |
+| A gateway | Computes for 25% of its thread, and sends or receives for 18%. Disk under 1%. Sends 5 Mbit/s. | | It waits for the leader. The two shares are from an earlier run without spinning. |
+| **The leader's kill** after 60 s | | | |
+| Detection, agreement, vote, first commit | 14, 1, 3, 11 | 5, 0, 2.4, 2.4: the timeout, and twice a round trip and a write | The timeout follows the machines' jitter. |
+| The gateways send to the new leader | 18 / 19 / 21 | 6 | |
+| Their requests in doubt are settled | 65 / 71 / 75 | 12 | Waiting for the match thread: the backlog of 29 ms gets only the part of it that the live load leaves. |
+| Worst wait at the brokers | 64 / 74 / 77. Without a fault, 54 / 61 / 63. | 12 | No long tail: all wait for the same thread. |
+| The same for four pauses before it | 45 to 59 / 60 to 73 / 66 to 86. Without a fault, 23 to 28 / 24 to 32 / 25 to 37. | 12 | Three times, the last was the gateway with the most steal time. |
+| The same for the kill after 170 s | 458 / 575 / 579 | 12 | The venue was already shedding load. |
+| **The killed matcher's return,** in s from its start | | | |
+| The JVM runs; the snapshot is loaded | 1.4; 3.8. After the second kill, 1.6; 5.9. | 1; 2 | |
+| It votes again | 41. After the second kill 158, which was after the load had ended. | 31: it is 23 s behind, and gains 0.73 s a second at 260,000/s | It replayed at about 240,000/s. With evictions it is hardly faster than the live load. |
+
+## What stands in the way
+
+One thread applies every request on every matcher, and it is bound by cache misses. No other resource is half used. Each slow case follows from its lack of headroom: the backlog of a failover, a follower that writes a snapshot,
+and the return of a killed matcher. The failover is five times its limit, and the steady request three times, of which the tunnel causes most.
+
+**The gateways limit the load by the leader's backlog alone.** A slower follower therefore falls behind without a bound: by 30 s at the end of this run, with 10% of steal time. In two runs on machines with more, all four followers did.
+A kill then cost 1.3 to 3.0 s, because even the least lagging one first had to catch up. The first version of this table blamed the election for that, wrongly. Admitting load by the successor's backlog would trade refusals for a
+bounded failover, and was not built.
+
+## Earlier runs
+
+These are on machines with AVX-512, with 32,000 instruments. Steal time was 4 to 12% at the median machine and up to 50% at the worst. Each row is one run, and the hosts differ too much to attribute a gain.
+
+| build | load | result |
+| --- | --- | --- |
+| Release 0.3.0 | Steps of 200,000, 250,000 and 300,000/s | 0, 0.004 and 2.7% refused. It keeps every finished order in memory. |
+| b91df8d7 | The same steps | 0, 4 and, with evictions, 56% refused |
+| b91df8d7 | 150,000/s for five minutes, with three kills | 14% refused. The matchers had up to 55% of steal time. |
+| b91df8d7 | 600,000/s with a kill | 60,000 reports/s, and waits of over 30 s that outlasted the overload |
+| 0424c31b | Steps of 250,000, 300,000, 400,000 and 600,000/s, the last with a kill | 0.6, 7, 18 and 78% refused, and none from 5 s after the overload. Two gateways missed the 2 s of a response. |
+| e5f9c358 with the [takeover's changes](../decisions/takeover-preload.md) | 174,000/s for 70 s, with half of it in one instrument and 15,000/s in one session; a pause and a kill | No refusal. p50 13, p99 59. The worst waits of the faults were 125 and 70. |
+
+| option | outcome |
+| --- | --- |
+| `spin_time_us = 0` | No gain that could be resolved: p50 17, against 12 to 14 in other runs. |
+| A saturated leader hands over to a follower that is up to 70% busy, instead of 30% | One such leader shed 15% for 55 s beside a follower at 65%. The one run with the option did not saturate, so it is unproven and was left out. |
+| Keeping the link to a candidate while a matcher recovers ([the fence term](../decisions/recovery-gate.md)) | Kept. Before, such a leader change closed up to all gateways' links to its winner. In this run, those at 73, 81 and 83 s closed none. |
+| Choosing the quietest machines for the matchers | It matters most: with 23 to 37% of steal time on three of them, the same build refused 10%. |
