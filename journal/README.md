@@ -116,6 +116,7 @@ Runs and profiles, the worse ones included.
 
 Designs that were built and not adopted. Each patch applies to the commit that added it.
 
+- [auction-prefetch.patch](experiments/auction-prefetch.patch)
 - [late-leader-hedge.patch](experiments/late-leader-hedge.patch)
 - [link-padding.patch](experiments/link-padding.patch)
 - [orders-ahead-of-records.patch](experiments/orders-ahead-of-records.patch)

@@ -23,9 +23,16 @@ cancels are swept lazily, an outage leaves cancels overdue, and one thread appli
 The price band does not apply in an auction, because a reopening after news or a volatility auction exists to move the price past it.
 Every trade now stores its price, also without a band, since the fourth tie-break needs it.
 
-## Result
+## The speed of a close
 
-A close of 1 million orders has its last report after 1.3 to 1.6 s when repeated and after 1.9 to 2.5 s in a new cluster
-([figures](../../docs/performance.md#a-closing-auction)). The target of 1 s for all prices is missed. Untried: more than four gateways,
-prefetching in the uncross, a first pass that publishes all prices, and splitting the walk, which stalls everybody for 0.3 s at 1 million
-orders in one instrument.
+The [figures](../../docs/performance.md#a-closing-auction) miss the target of 1 s for all prices. On a crowded machine, the engine's thread took 1.3 to 1.4 s of CPU
+for a close of 500,000 trades, so that thread is the limit. A profile with the patch below had 42% of its samples in the search for the prices, 20% in storing and
+sending the fills, and the rest in the trades themselves. No function had more than 15%.
+
+| option | result |
+| --- | --- |
+| Prefetch along 16 runs of orders at once, in the search and in the trades ([patch](../experiments/auction-prefetch.patch)) | The thread took 1.30 and 1.44 s with it, and 1.41 s without. Four alternating runs on the crowded machine showed no gain either, so it was removed. |
+| A first pass that finds every price and makes one trade of each instrument | Not built. Brokers would know the price while their orders can still be cancelled, and a book would then uncross at two prices. Refusing those cancels breaks the rule that no control refuses one. |
+| The same pass and all trades in one entry | Not built. Every other request would wait for the whole close. |
+| The smallest instruments first | Not built. The largest has 5% of the trades, so the last price would come 5% earlier. |
+| Split the search of one huge book over entries | Not built. The book would have to be frozen for cancels too, or its totals kept at every order. |

@@ -11,8 +11,8 @@ import org.agrona.collections.LongArrayList;
 final class AuctionPricer {
     private final MatchingState state;
     private final Orders orders;
-    private final SideWalk bids;
-    private final SideWalk asks;
+    private final SideWalk bids = new SideWalk(/* isBuy= */ true);
+    private final SideWalk asks = new SideWalk(/* isBuy= */ false);
 
     /** The limit prices with the most volume and the least surplus, in ascending order. */
     private final LongArrayList bestPrices = new LongArrayList();
@@ -26,8 +26,6 @@ final class AuctionPricer {
     AuctionPricer(MatchingState state) {
         this.state = state;
         this.orders = state.orders;
-        bids = new SideWalk(/* isBuy= */ true);
-        asks = new SideWalk(/* isBuy= */ false);
     }
 
     void startSearch(Instrument instrument) {
@@ -124,7 +122,6 @@ final class AuctionPricer {
         long totalQuantity;
 
         private final boolean isBuy;
-        private final BookPrefetcher prefetcher;
         private int book;
         private int order;
 
@@ -133,7 +130,6 @@ final class AuctionPricer {
 
         SideWalk(boolean isBuy) {
             this.isBuy = isBuy;
-            prefetcher = new BookPrefetcher(state, /* removesOrders= */ false);
         }
 
         void startWalk(Instrument instrument) {
@@ -144,10 +140,6 @@ final class AuctionPricer {
             firstPrice = 0;
             book = instrument.getBook(isBuy);
             order = state.books.getFirstOrder(book, Long.MAX_VALUE);
-            // Orders beyond the other side's best limit rarely matter.
-            int opposite = state.books.getFirstOrderAbove(
-                    instrument.getBook(!isBuy), Instrument.MARKET_ORDER_KEY, Long.MAX_VALUE);
-            prefetcher.startWalk(book, instrument.toRestingKey(isBuy, opposite == 0 ? 0 : orders.getPrice(opposite)));
         }
 
         boolean addMarketOrders() {
@@ -199,7 +191,6 @@ final class AuctionPricer {
 
         /** Moves on, and returns the order's open quantity, which is 0 if it is logically cancelled. */
         private int takeOrder() {
-            prefetcher.visitOrder(order);
             int sessionId = orders.getSessionId(order);
             int quantity = state.barriers.isCancelled(sessionId, order) ? 0 : orders.getLeavesQuantity(order);
             maxUnlimitedPrice =

@@ -34,8 +34,6 @@ final class Uncrosser {
     private final OrderMatcher matcher;
     private final AuctionPricer pricer;
     private final Icebergs icebergs;
-    private final BookPrefetcher bidPrefetcher;
-    private final BookPrefetcher askPrefetcher;
 
     private Phase phase = Phase.FINISHED;
     private int instrumentIndex;
@@ -58,8 +56,6 @@ final class Uncrosser {
         this.matcher = matcher;
         pricer = new AuctionPricer(state);
         icebergs = new Icebergs(state);
-        bidPrefetcher = new BookPrefetcher(state, /* removesOrders= */ true);
-        askPrefetcher = new BookPrefetcher(state, /* removesOrders= */ true);
     }
 
     void startUncross(int newInstrumentIndex) {
@@ -68,7 +64,7 @@ final class Uncrosser {
         if (price == 0) {
             startPricing();
         } else {
-            startTrading();
+            phase = Phase.TRADING;
         }
     }
 
@@ -148,8 +144,6 @@ final class Uncrosser {
     private void startTrading() {
         phase = Phase.TRADING;
         state.auctionTable.setPrice(instrumentIndex, price);
-        bidPrefetcher.startWalk(getInstrument().bidBook(), getMaxKey(/* isBuy= */ true));
-        askPrefetcher.startWalk(getInstrument().askBook(), getMaxKey(/* isBuy= */ false));
     }
 
     private void executeNextTrade() {
@@ -159,8 +153,6 @@ final class Uncrosser {
             startPricing();
             return;
         }
-        bidPrefetcher.visitOrder(buyOrder);
-        askPrefetcher.visitOrder(sellOrder);
         int buyerId = orders.getSessionId(buyOrder);
         int sellerId = orders.getSessionId(sellOrder);
         if (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder)) {

@@ -164,18 +164,8 @@ public final class OrderBooks {
         if (next > 0) {
             return next;
         }
-        return getFirstOrderOfRun(findNextRun(book, -next), maxKey);
-    }
-
-    /** Lists the first orders of consecutive runs up to {@code maxKey}, and returns their count, which is 0 unless {@code firstOrder} starts a run. */
-    public int listRunHeads(int book, long maxKey, int firstOrder, int[] target) {
-        int count = 0;
-        for (int run = -orders.getLink(firstOrder, PREVIOUS_IN_LEVEL);
-                count < target.length && run > 0 && levels.getKey(run) <= maxKey;
-                run = findNextRun(book, run)) {
-            target[count++] = levels.getOrder(run, FIRST_ORDER);
-        }
-        return count;
+        int nextRun = runs.getNextRun(-next);
+        return getFirstOrderOfRun(nextRun != 0 ? nextRun : levels.findLevelAbove(book, levels.getKey(-next)), maxKey);
     }
 
     /** Tells whether an open order is in its book, and not in a run that has left it. It takes a walk to the end of the run. */
@@ -209,11 +199,6 @@ public final class OrderBooks {
         }
         orderCounts[slot] = Math.max(0, orderCounts[slot] + delta);
         return orderCounts[slot];
-    }
-
-    private int findNextRun(int book, int run) {
-        int nextRun = runs.getNextRun(run);
-        return nextRun != 0 ? nextRun : levels.findLevelAbove(book, levels.getKey(run));
     }
 
     private int getFirstOrderOfRun(int run, long maxKey) {
