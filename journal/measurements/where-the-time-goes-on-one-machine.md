@@ -28,3 +28,27 @@ The venue's size at 150,000 requests/s, with 17 nodes and the generator on one 3
 | Its return, s | 23 and 32 | 7: a start, a load, and 20 s of log at 1 million requests/s | The replay runs at about twice the live rate, with a cold compiler on the shared background cores. |
 
 So the machines mostly wait, for the one disk and for cores. Neither is a limit of a deployment in which each node has its own.
+
+## Longer runs
+
+The first two rows are the runs above. The others are at ddabc5f6, with at most 0.3% of steal time.
+
+| run | faults | first 150 ms of a pause or partition | whole fault, median | maximum | whole kills | returns, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 42 s | 9 | 19 | 23 | 38 | 38 | 23 |
+| 51 s | 9 | 14 | 17 | 34 | 34 | 32 |
+| 87 s | 29 | 16 | 17 | 66 | 31 | 22 |
+| 111 s | 29 | 22 | 32 | 312 | 32, 110 | 19, 25 |
+| 31 s, after 150 s without a fault; invalid | 10 | 26 | 28 | 2,019 | | |
+
+The tail grows with the day. A snapshot takes 2 s at first and 10 s after 20 million requests, and from about 10 million on one matcher is always writing one.
+
+## What stands in the way
+
+| target | limit | measurement |
+| --- | --- | --- |
+| A maximum of 50, and 20 without a fault | The one disk | In the 150 s without a fault, every matcher's log writes took 20 to 84 ms at 76 to 79, 108 to 115 and 141 to 149 s, and every wait over 50 fell into those periods. They are 33 s apart while the snapshots' cycle lengthens, so the host's write-back is a guess. No block trace was taken. |
+| 8 ms for a kill, 15 for a pause, 10 for a transfer | The worst wait of 0.5 s without a fault, 10 to 17 | The election itself ends after about 8 ms. Spinning gateways would lower that floor, and need [four more cores](../decisions/thread-placement.md#three-background-cores-are-too-few). |
+| One election in ten minutes | A snapshot every 20 to 50 s on each matcher, the leader included | Six transfers in 150 s. A leader that keeps leading must copy each page at its first change, which once delayed orders by 567 ms. Taking a follower's image instead was not built. |
+| No worse after 80 million requests | Unknown | After 25 million, one pause had no serving leader for 1.2 s, and the next fault fell into its backlog. The followers' lag was not recorded. It came 4 s after 4,000 sessions had logged on again. |
+| A busy host | The match thread | With a fifth of its core taken, the leader's apply lag reached 146 ms. |
