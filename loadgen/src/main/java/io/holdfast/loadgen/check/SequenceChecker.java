@@ -75,6 +75,10 @@ final class SequenceChecker {
     private final IntHashSet recentSkippedSeqNums = new IntHashSet();
 
     private boolean hasSentResetFlag;
+    private boolean isLogonUnanswered;
+
+    /** The event indexes of the moves that left a Logon unanswered at the other gateway, which may refuse it once, at any later time. */
+    private final NavigableSet<Integer> abandonmentIndexes = new TreeSet<>();
 
     SequenceChecker(SessionHistory history, long epochOffsetNs, CheckOptions options, Findings findings) {
         this.history = history;
@@ -121,10 +125,15 @@ final class SequenceChecker {
                     allowRepeats();
                     followsTakeover = true;
                 }
+                if (isLogonUnanswered && address != event.getCode()) {
+                    abandonmentIndexes.add(event.getIndex());
+                }
+                isLogonUnanswered = false;
                 address = event.getCode();
                 connectNs = event.getTimeNs();
             }
             case SENT_LOGON -> {
+                isLogonUnanswered = true;
                 hasSentResetFlag = event.hasFlag(Event.RESET);
                 if (event.getCode() != 0) {
                     // An invalid Logon is refused even if its Logout is never read.
@@ -157,7 +166,20 @@ final class SequenceChecker {
         }
     }
 
+    /** Uses up an abandoned Logon, if its late refusal explains a repeat at {@code index} on a later connection than {@code message}. */
+    private boolean tryAssumeLateRefusal(Event message, int index) {
+        Integer logonIndex = logonIndexes.lower(index);
+        if (logonIndex == null
+                || logonIndex < message.getIndex()
+                || abandonmentIndexes.headSet(logonIndex, false).pollFirst() == null) {
+            return false;
+        }
+        takeoverIndexes.add(logonIndex);
+        return true;
+    }
+
     private void recordLogon() {
+        isLogonUnanswered = false;
         loggedOnConnectNs = connectNs;
         takeoverLogonIndexes.set(event.getIndex(), !logonIndexes.isEmpty() && followsTakeover);
         followsTakeover = false;
@@ -165,6 +187,7 @@ final class SequenceChecker {
     }
 
     private void recordRefusal() {
+        isLogonUnanswered = false;
         findings.incrementCounter(Counter.REFUSED_LOGONS);
         allowRepeats();
         recentSkippedSeqNums.add(event.getRangeBegin());
@@ -342,7 +365,7 @@ final class SequenceChecker {
             findings.incrementCounter(Counter.REPEATED_REPORTS);
             repeatedIdentities.add(getIdentity());
             history.getEvent(firstIndex, original);
-            if (!hasTakeoverBetween(original, event.getIndex())) {
+            if (!hasTakeoverBetween(original, event.getIndex()) && !tryAssumeLateRefusal(original, event.getIndex())) {
                 findings.addViolation(
                         ViolationKind.ILLEGAL_REPEAT,
                         event,

@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted histories of one session with one resting order, in which the day may close. Events are 1 ms apart. */
@@ -249,6 +250,25 @@ class HeldRequestCheckTest {
         receiveCancelReject(cancel, Codes.REJECTED, Codes.CANCEL_UNKNOWN_ORDER).addFlag(Event.POSS_RESEND);
 
         assertThat(findViolations()).isEqualTo(isRejectSkipped ? Set.of() : Set.of(ViolationKind.ORDER_LOST));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1, true", "true, 1, false", "true, 2, true"})
+    void acceptsOneSeriesOfRepeatsForALogonThatWasAbandonedAtTheOtherGateway(
+            boolean isLogonAbandoned, int seriesCount, boolean isIllegal) {
+        if (isLogonAbandoned) {
+            appendEvent(EventType.CONNECTED).setCode((byte) PRIMARY);
+            appendEvent(EventType.SENT_LOGON).setSeqNum(2);
+        }
+        logOn(BACKUP);
+        for (int series = 1; series <= seriesCount; series++) {
+            Event request = sendRequest(EventType.CANCEL, order.getIndex());
+            receiveCancelReject(request, Codes.NEW, OTHER_REASON);
+            logOn(BACKUP);
+            receiveCancelReject(request, Codes.NEW, OTHER_REASON).addFlag(Event.POSS_RESEND);
+        }
+
+        assertThat(findViolations().contains(ViolationKind.ILLEGAL_REPEAT)).isEqualTo(isIllegal);
     }
 
     @Test
