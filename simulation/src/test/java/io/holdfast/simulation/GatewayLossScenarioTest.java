@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,29 @@ class GatewayLossScenarioTest {
         assertThat(countRestingOrders()).isOne();
         venue.runForMs(1000);
         assertThat(countRestingOrders()).isZero();
+    }
+
+    /** The cluster's start counts as an outage, so the leader grants no window between the gateway's timeout and its ClientLost. */
+    @Test
+    void resumesAtOnceAfterAGatewayLossAlthoughASessionLeavesAnUntransmittedCancel() {
+        GatewayMember survivor = cluster.gateways.getLast();
+        ScriptedBroker seller = venue.getSeller();
+        seller.logOn(true);
+        venue.runForMs(100);
+        venue.primary.kill();
+        gateway.isInService = false;
+        assertThat(venue.simulator.runUntil(() -> !survivor.hasState(NodeState.READY), 4 * Durations.SECOND_NS))
+                .isTrue();
+        seller.sendMessage("F", "11=C|41=Y|55=SYM0|54=2");
+        seller.closeConnection();
+
+        venue.runForMs(700);
+
+        KnownIssue.expectFailure(
+                "ready",
+                () -> assertThat(survivor.hasState(NodeState.READY)).as("ready").isTrue());
+        venue.runForMs(1500);
+        assertThat(survivor.hasState(NodeState.READY)).isTrue();
     }
 
     @Test
