@@ -100,6 +100,7 @@ Runs and profiles, the worse ones included.
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
 - [Why the engine is slower in a cluster](measurements/engine-in-a-cluster.md)
 - [Attempts to break the feeds, load shedding, the order history and sites](measurements/feeds-overload-history-and-sites-check.md)
+- [Independent check of the promises of 0.4.0](measurements/final-check-of-0.4.0.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
 - [The independent check](measurements/independent-check.md)
 - [Market data: measurements](measurements/market-data.md)

@@ -26,3 +26,7 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | `MinorityFaultSchedule` excuses a late response to a request from the first 0.5 s of a restart in the majority | "Blame no later fault for a request…" | Allowed: the guarantees count a restarted matcher as failed, so no majority was healthy. The 2 s still apply. The delay itself is a new known issue, whose cause is inferred. |
 | The market's checkers: 103=2 during a declared halt, the reference price after a trade cancel, and a band's cancel of a resting order | 87af60c3 | Allowed by docs/controls.md, and stricter overall: the three excuses that the last review found too wide now need a verified cause. An instrument with a static band may still uncross at any time outside the hours. |
 | `MifidFieldsTest` validates with the venue's dictionary alone, and `ScheduledAuctionFeature` waits for the last auction | 87af60c3 | Allowed: the stock dictionaries lack those fields, and the wait only adds reports to the check. |
+| The checker lets one abandoned Logon explain one later connection's repeats | 5af93752 | Allowed: the interface lets reports repeat after a refused Logon. It assumes the refusal, which a broker cannot see. 97=Y, the ExecID and the body are still checked. |
+| The audit keeps fewer status requests outstanding | 4653562b | Allowed: the same requests and checks. The audit follows the timed load, so no figure gains from it. |
+| `OrderHistoryScenarioTest` sends an order before every 50 queries | 1a900c6d | It follows the new rule that reads slow a firm only while orders arrive. The bounds stay, and a new test covers the idle venue. |
+| `export_refused_order_terms` runs with 59=5 in place of 59=6 | | Allowed: issue 40 adds 59=6. |
