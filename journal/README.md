@@ -106,6 +106,7 @@ Runs and profiles, the worse ones included.
 - [Market data: measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
+- [15,366 new seeds of release 0.4.0](measurements/seeds-of-0.4.0.md)
 - [What limits a failover on separate machines](measurements/separate-machines.md)
 - [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
@@ -132,6 +133,7 @@ Models' reviews of designs, proofs and changed tests.
 - [Attempts to break the fixes of bugs 113 to 133](reviews/attempts-on-bugs-113-to-133.md)
 - [Test changes for instruments and auctions](reviews/auctions-test-changes.md)
 - [A large audit may be shed beside a faulty minority](reviews/audit-burst-test-change.md)
+- [Audit of the fixes of bugs 113 to 133](reviews/audit-of-bugs-113-to-133.md)
 - [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)
