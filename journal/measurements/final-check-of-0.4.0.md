@@ -30,6 +30,9 @@ On 93a81690, unless a row names another commit.
 | P5: a session survives its gateway, a resend has every report, and a status is true | The same, with a full resend and a status sweep at the end | Holds |
 | A rolling upgrade from 0.3.0, with one rollback | 80,000 requests, and three faults afterwards | Holds, with no reject or notice during the upgrade. Two upgrades to earlier commits held with a fault after each step. |
 
+A shorter repeat on 4bd6b9ac, after the last change of the code, found no violation: a record of 48,000 requests with nine episodes of faults, a rolling upgrade
+under 33,000 requests with no reject or notice before its end, and the market with 10,000 requests and nine leader faults.
+
 ## Sites with delay
 
 | row | commit | result |
@@ -47,7 +50,7 @@ On 93a81690, unless a row names another commit.
 | find | takes | state |
 | --- | --- | --- |
 | `close-day` after the scheduled close expired the next date's good-till-date orders. | Plain use | Fixed in c59f79c8; the script passes. |
-| An operator's auction uncrossed outside the opening hours, after `--duration` or `phase continuous`. | Plain use | Fixed in 87af60c3; not run again. |
+| An operator's auction uncrossed outside the opening hours, after `--duration` or `phase continuous`. | Plain use | Fixed in 87af60c3; on 5af93752 nothing traded while the venue was closed. |
 | A shed replace of a shed order led to a later order with that order's ClOrdID. Seen once, and not in directed attempts; an engine test confirmed it. | An overload, a retry with the same ClOrdID, and probably a gateway's crash | Fixed in e517ac99 |
 | A pending notice describes a live order, and its outcome is "Unknown order". | Two outages, and a duplicate ClOrdID | **Open** |
 
