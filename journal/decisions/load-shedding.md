@@ -167,6 +167,35 @@ Late responses now join runs also under a committing leader. That was not measur
   for as long as resting orders last. The cancels then get notices after 1.4 s, and their holds go ahead of the light firms.
 - **Slow sessions.** A run costs about a request, and most of 4,000 sessions send under three orders in the 80 ms that a cancel waits for one.
 
+### On real processes
+
+[The performance page](../../docs/performance.md#overload) has the figures, of e0ff7c71. They do not compare with the second version's, whose capacity was 27,006/s with the
+background threads on the same two cores. Without those threads the accepted rate still fell to 50,000/s for seconds; why was not traced. The run at 3 times reached its time limit
+after the check and before its figures, and the minute's outage and the refusal's cost were not measured again. The collapse had nine normal periods of nine, against seven.
+
+With three matchers on one core of a busy machine, the leader was killed in the middle of 10 s at about 1.5 times the capacity. There was no violation, no notice and no reject of a light
+firm, and the longest wait was 1,195 ms.
+
+### A backlog of holds still feeds itself
+
+On separate machines, ddabc5f6 had 300,000 requests/s for 300 s, and then twice that. Its leader was killed at 100 s. The run has no verdict of the checker.
+
+| time, s | the leader applies, per second | notices a second | uncommitted records at the gateways, MB |
+| --- | --- | --- | --- |
+| 40 to 60 | 207,000 | 0 | 0 |
+| 80 to 100, with evictions | 101,000 | 7,000 | 24 |
+| 100 to 120 | 74,000 | 51,000 | 403 |
+| 160 to 180 | 54,000 | 46,000 | 1,522 |
+| 280 to 300 | 109,000 | 39,000 | 227 |
+| 340 to 360, at 600,000/s | 62,000 | 99,000 | 2,763 |
+
+About 50,000 cancels and 36,000 replaces a second cannot be shed, and evictions and the kill took the leader below their sum. The cancels were then held. Holds and refused
+replaces are records, which no window limits and which precede all requests of their gateway. So every later cancel was held too, and the outcomes came up to 48 s late.
+The backlog shrank by 11 MB/s once the leader applied 100,000 a second again. At its slowest the leader had no headroom while two followers had half; that difference was not traced.
+
+No order of service helps, because the work is there. It would take a gateway that answers the cancel of an order that it has refused, a refused replace that the engine need not
+apply, or no evictions while the leader is overloaded. None was built.
+
 ### The audit was shed
 
 Runs at half of the capacity had up to 50,000 rejects, all for the audit's status requests after the load. One matcher with 400 sessions and 55 s at 100,000 requests/s repeated it.
@@ -211,7 +240,7 @@ The last column prevents the leadership transfers of a recovery. Those help in t
 - The window ignores the followers' apply backlog, so all of them can fall behind a saturated leader.
 - It also ignores a queue in the network. With every matcher's egress at 30 Mbit/s, a simulated overload had 10 leader changes in 5 s.
 - With 60 ms fsyncs at 7,000 requests/s, the late responses after an outage ended in two simulated runs, and lasted until the load's end in a third.
-- Overload seeds beyond those of the tests can fail. All of 35000000300 to 35000000499 pass on 2461edb4, and the table has the failures that were traced.
+- Overload seeds beyond those of the tests can fail. All of 35000000300 to 35000000499 pass on 2461edb4, and 3 of the next 120 fail on 33076ca3. The table has the failures that were traced.
 - Seed 9000001236 once had a response after over 2 s, on an unrecorded commit. It passes on six commits from that period.
 
 ## Failed seeds
@@ -223,6 +252,8 @@ The last column prevents the leadership transfers of a recovery. Those help in t
 | 35000000058 | The reject reached the socket after 375 ms, above a gap. The checker took that time only if the gap was filled later. | Checker corrected |
 | 35077000022 | Requests waited behind a gap whose ResendRequest the broker had discarded. The checker allowed that only for those sent after it. | Checker corrected |
 | 35000000087 on 8f345843, and 35077000007 | A cancel that named a pending or refused request had no notice, soon after a Logon. That matches the known issue of finished orders that are still loading, which an overload prolongs. | Open |
+| 35000000536 on 33076ca3 | A notice for a slow reader had no order and 151=0, although the order's last report showed it open. Probably a close had expired it, and that report was still undelivered. The cancel was then rejected for an unknown order. | Open |
+| 35000000582, 35000000607 and 35077000544 on 33076ca3 | A timeout until every matcher had an intact archive; a cancel without a notice; a replace's first response after 2,861 ms. Not traced. | Open |
 | 35000000201 and 35000000231, on a development state | The learners were still catching up after 20 s of load. A cancel had no notice; that was not traced. | Open |
 
 A real run showed a wrong link. A replace that named a refused order had used up its ClOrdID without an order. The broker then sent that order again, and a restarted gateway
