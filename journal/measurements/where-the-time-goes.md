@@ -11,6 +11,9 @@ median machine and 27% at the worst, and 0 to 10% at the matchers. Times are in 
 | what | measured | limit, and how it is counted | why |
 | --- | --- | --- | --- |
 | **The job** | | | |
+| 300,000/s for five minutes, with a kill | Not held. 20 to 48% were refused at first, and over 75% after the kill. | The engine's, below | The match thread. After the kill it sent 35,000 to 83,000 reports/s beside 40,000 to 50,000 pending notices. |
+| Then 600,000/s for a minute, with a kill | Not held: over 80% refused. The checker did not finish. | The same | The same |
+| 100,000/s for five minutes, with eight pauses and two kills | 0.02% refused, all after one pause | The same | Two matchers had 43% of steal time. |
 | 150,000/s for five minutes, with ten pauses and two kills | No refusal for 100 s, then 1.8% | 260,000/s before the evictions and 165,000/s with them: one core, at a quiet follower's 3.9 and 6 µs a request | Evictions begin after 17 million requests. Snapshots of 2 to 4 GB and steal time take the rest of the core. |
 | **A request at 150,000/s,** from 2 to 19 s | p50 15, p99 32 | 4.4: two round trips and one log write | |
 | Each gateway's p99 | 32 / 35 / 37 | | The last had 12% of steal time. In an earlier run it was 113 to 181 above 40%. |
