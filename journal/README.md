@@ -106,7 +106,7 @@ Runs and profiles, the worse ones included.
 - [Market data: measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
-- [15,366 new seeds of release 0.4.0](measurements/seeds-of-0.4.0.md)
+- [19,713 new seeds of release 0.4.0](measurements/seeds-of-0.4.0.md)
 - [What limits a failover on separate machines](measurements/separate-machines.md)
 - [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
