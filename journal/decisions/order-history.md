@@ -84,7 +84,7 @@ No single part was left to remove: the walk of the finished list took 7%, the in
 
 Memory is 12 to 14 bytes a request by calculation, against a target of 10: about 10 for a ClOrdID, 4 for an OrderID and 16 for a block.
 
-A day of 300 million requests measured 13. No way to 10 was built; these are calculated:
+A day of 300 million requests measured 13.6. No way to 10 was built; these are calculated:
 
 | option | bytes a request | why not |
 | --- | --- | --- |
@@ -104,9 +104,16 @@ The floor for this design is 7.5: 20 bits against false hits, 26 for the record 
 | Each worker decodes all pages, and keeps its shards' keys | Not built. It multiplies the decoding. |
 | Eight partitions with a region each; the worker that has read 128 pages decodes them, and appends 1,024 keys at a time under a partition's monitor | Chosen. The sort then runs on the same workers. Matching on one thread was unchanged: 2.25 and 2.07 µs against 2.36 and 1.93, in simultaneous pairs on a busy machine. |
 
+After 52 million requests with UUIDs, on an idle Zen 3 machine, the load took 2.0 s and 7.1 s of the workers' CPU time for 17 million orders. That is about 200 ns a key, in code that is not yet compiled,
+and far above the 30 ns that its cache misses need. After 152 million on an overloaded machine it took 19 s of CPU time for 66 million orders. The load was not profiled.
+
 ## Charging the reads
 
 | option | outcome |
 | --- | --- |
 | A token bucket in the state, which refuses beyond it | Not built. The refusal of a duplicate would hide its first order's status, and a false hit could refuse a cancel. |
 | The leader tells the gateway of each read, and that slows the firm | Chosen. The gateway charges every message of such a firm, because it learns of a read only after it has passed on a window of requests. |
+
+The first run of `old-clordid-flood` at the venue's size, at 4bd6b9ac, shows that this is not enough. The firm sent 1.6 million duplicates in 16 s. The gateway refused 1.55 million, the matchers
+answered 22,389, and the leader counted 16,833 reads. The others' p99 rose from 9 to 1,267 ms, with nine leader changes. The cause is not traced. So the firm was not held to 500 messages a second;
+the guesses are that messages which are shed escape the charge, that a new leader starts without it, and that the restore's code is not compiled by the warm-up.

@@ -56,6 +56,11 @@ and 10,000 sessions on separate machines. No gain was resolved end to end: on th
 
 `matcher-rate` sends few sequence records and no cancel by OrderID, so it never showed four of these. That is one reason why a leader of FIX gateways takes 4 µs or more.
 
+## Three matchers
+
+At 4bd6b9ac, three saturated matchers with controls answered 152,000 requests/s for a minute, with 12 leader changes, while another matcher wrote an archive to their disk. Over FIX,
+without that, three answered 366,000/s for 2 s. Neither was profiled. The snapshots of three matchers on one disk, each of which moves the leadership, are the suspect.
+
 ## What stands in the way
 
 800,000 requests/s for a minute are 48 million, so evictions run, and the budget is 1.25 µs. The engine alone takes that much without controls, delivery or snapshots.
