@@ -47,6 +47,9 @@ and the return of a killed matcher. The failover is five times its limit, and th
 A kill then cost 1.3 to 3.0 s, because even the least lagging one first had to catch up. The first version of this table blamed the election for that, wrongly. Admitting load by the successor's backlog would trade refusals for a
 bounded failover, and was not built.
 
+**The collapse at 300,000/s needs no kill, and a kill does not always cause it.** A second run with one went on at 115,000 to 150,000 reports/s. A third collapsed without one, in 30 s at 600,000/s, and refused 95% of 60,000/s for 40 s afterwards.
+[Performance](../../docs/performance.md#separate-machines) has both, and the comparison with release 0.3.0. Why 0.4.0 has the longer tail there was not traced.
+
 ## Earlier runs
 
 These are on machines with AVX-512, with 32,000 instruments. Steal time was 4 to 12% at the median machine and up to 50% at the worst. Each row is one run, and the hosts differ too much to attribute a gain.
@@ -64,5 +67,5 @@ These are on machines with AVX-512, with 32,000 instruments. Steal time was 4 to
 | --- | --- |
 | `spin_time_us = 0` | No gain that could be resolved: p50 17, against 12 to 14 in other runs. |
 | A saturated leader hands over to a follower that is up to 70% busy, instead of 30% | One such leader shed 15% for 55 s beside a follower at 65%. The one run with the option did not saturate, so it is unproven and was left out. |
-| Keeping the link to a candidate while a matcher recovers ([the fence term](../decisions/recovery-gate.md)) | Kept. Before, such a leader change closed up to all gateways' links to its winner. In this run, those at 73, 81 and 83 s closed none. |
+| Keeping the link to a candidate while a matcher recovers ([the fence term](../decisions/recovery-gate.md)) | Kept. Before, such a leader change closed up to all gateways' links to its winner. In this run, those at 73, 81 and 83 s closed none. One at 100,000/s still closed 23, so a message other than a report can still follow the refused commit. |
 | Choosing the quietest machines for the matchers | It matters most: with 23 to 37% of steal time on three of them, the same build refused 10%. |
