@@ -252,9 +252,19 @@ The last column prevents the leadership transfers of a recovery. Those help in t
 | 35000000058 | The reject reached the socket after 375 ms, above a gap. The checker took that time only if the gap was filled later. | Checker corrected |
 | 35077000022 | Requests waited behind a gap whose ResendRequest the broker had discarded. The checker allowed that only for those sent after it. | Checker corrected |
 | 35000000087 on 8f345843, and 35077000007 | A cancel that named a pending or refused request had no notice, soon after a Logon. That matches the known issue of finished orders that are still loading, which an overload prolongs. | Open |
-| 35000000536 on 33076ca3 | A notice for a slow reader had no order and 151=0, although the order's last report showed it open. Probably a close had expired it, and that report was still undelivered. The cancel was then rejected for an unknown order. | Open |
-| 35000000582, 35000000607 and 35077000544 on 33076ca3 | A timeout until every matcher had an intact archive; a cancel without a notice; a replace's first response after 2,861 ms. Not traced. | Open |
+| 35000000536 | A slow reader's notice had no order, although the last report showed the order open. The close at 2.2 s had expired it, and that report was undelivered. The cancel named a replace from 2.5 s, which so never led to an order. The outcome was "Unknown order" too. | The notice is true. The checker is unchanged. |
+| 35000000582 | The archive of 35.8 MB was complete 3 s after the harness's timeout of 20 s. The seed passes with a longer timeout. | No fault of the product |
+| 35000000607 | Three cancels had no notice, and later their outcomes. Each led to a ClOrdID that the broker had used twice, and a print showed that the gateway withheld the notice for an ambiguous ClOrdID. | Known issue of a close that the gateway may have missed |
+| 35077000544 | The session's own ResendRequests kept it busy for 14 s. It then resent over 5,000 requests, which cannot be shed, and two leadership transfers followed. The last notices came after 2,861 ms, and the outcomes 0.2 s later. Which step delayed the notices was not traced. | Known issue: late |
 | 35000000201 and 35000000231, on a development state | The learners were still catching up after 20 s of load. A cancel had no notice; that was not traced. | Open |
 
 A real run showed a wrong link. A replace that named a refused order had used up its ClOrdID without an order. The broker then sent that order again, and a restarted gateway
 replayed the replace's record, which linked its ClOrdID to the new order. Now only the broker's own resend yields to the record.
+
+A close between the record and its repeat frees the ClOrdID, so the wrong link remains possible, and `HeldRequestTest` has the expected failure. These fixes were compared by reasoning:
+
+| option | why it was not built |
+| --- | --- |
+| Drop each such record that its gateway received before the close | A first arrival would lose its link to a good-till-cancel order, and a cancel through it would leave that order open. |
+| Link it only to an order from before the close | The later order can be from before the close too, as in the test. |
+| Remember the MsgSeqNums of the applied records across closes | It is exact, but needs new replicated state. |

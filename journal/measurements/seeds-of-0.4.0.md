@@ -51,7 +51,7 @@ The builds followed the development. Most were a commit with the fixes below on 
 | 5077000109 | Delay | [A delayed follower blocked a download](../bugs/bug-delayed-follower-blocks-download.md). Fixed. |
 | 1077000272 | Documented loss | Held cancels got no outcome. Two matchers were off, the third had an empty disk and accepted no link yet, and the only gateway then lost its disk. So no node had a copy, which is the first known issue. The checker counts such a matcher as healthy. |
 | 8077000591 | Delay | Known issue. The site was lost 0.2 s after the start, which counts as an outage. In the pause at its gateways' timeout, a session closed with an untransmitted cancel, and the leader waited 1.4 s for that cancel's record. `GatewayLossScenarioTest` has the expected failure. |
-| 35077000957 | OrdStatus | A resent replace got 150=E, and the next fill had 39=1. The gateway leaves such a replace out on purpose, since it may have had its outcome long ago, and it never executes late. The manual now says so, and the checker is unchanged. |
+| 35077000957 | OrdStatus | A resent replace got 150=E, and the next fill had 39=1. The gateway leaves such a replace out on purpose, since it may have had its outcome long ago, and it never executes late. It is a known issue, and the checker is unchanged. |
 | 35077000034 | Late | [Fixed](../decisions/load-shedding.md#failed-seeds). |
 | 35077000007, 35077000406, 35077000527, 36077000790, 7077000489 | Late | A cancel had no notice. That matches the known issue of cancels that name a pending or refused request while a session's orders load. The gateway's cache was not inspected. |
 | 35077000520, 35077000544 | Late | **Not traced to a cause.** Resent requests of an overloaded session waited 2.5 and 2.9 s, while followers paused and leaders failed. |
@@ -71,8 +71,8 @@ A model that did not make these judgements [reviewed](../reviews/remaining-test-
 | 40078000018 | A scheduled auction uncrossed after the brokers' Logouts. | The seeds wait for the last auction. It passes on its build with only that wait. |
 | 35077000022 | [A discarded ResendRequest](../decisions/load-shedding.md#failed-seeds) | Checker corrected |
 | 5077000223, 35077000436 | A notice called an order unknown that a close had removed, and so did the outcome. The broker had not yet got the order's last report. A print confirmed that for the first. | The notice is true. The checker is unchanged. |
-| 35077000847 | A reject of a replace repeated across two resets. A later order had the same ClOrdID and the same MsgSeqNum, so the broker linked the repeat to that order. It had first arrived before the order was sent. | Unchanged, and not reviewed |
-| 40078000878 | A drop copy got the refusal of an order in a halted instrument. The checker dates it by its link to a request, which means nothing on a drop copy. The owner's copy passed. | Unchanged, and not reviewed |
+| 35077000847 | A reject of a replace repeated across two resets. A later order had the same ClOrdID and the same MsgSeqNum, so the broker linked the repeat to that order. It had first arrived before the order was sent. | Unchanged. A review confirmed it. |
+| 40078000878 | A drop copy got the refusal of an order in a halted instrument. The checker dates it by its link to a request, which means nothing on a drop copy. The owner's copy passed. | Unchanged. A review confirmed it. |
 | 35077000298, 35077000550 | The archive of 37.7 MB took 24 s at its pace, and the harness waits 20 s. The first passes with a longer wait; the second has the same message, and was not traced. | Unchanged |
 
 Two seeds outside this run:

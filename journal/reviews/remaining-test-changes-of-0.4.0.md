@@ -27,6 +27,10 @@ Model-made, by a reviewer who wrote none of the changes, from each commit's diff
 | The market's checkers: 103=2 during a declared halt, the reference price after a trade cancel, and a band's cancel of a resting order | 87af60c3 | Allowed by docs/controls.md, and stricter overall: the three excuses that the last review found too wide now need a verified cause. An instrument with a static band may still uncross at any time outside the hours. |
 | `MifidFieldsTest` validates with the venue's dictionary alone, and `ScheduledAuctionFeature` waits for the last auction | 87af60c3 | Allowed: the stock dictionaries lack those fields, and the wait only adds reports to the check. |
 | The checker lets one abandoned Logon explain one later connection's repeats | 5af93752 | Allowed: the interface lets reports repeat after a refused Logon. It assumes the refusal, which a broker cannot see. 97=Y, the ExecID and the body are still checked. |
-| The audit keeps fewer status requests outstanding | 4653562b | Allowed: the same requests and checks. The audit follows the timed load, so no figure gains from it. |
+| The audit keeps fewer status requests outstanding | 4653562b | Allowed: the same requests and checks. The audit follows the timed load, so no figure gains from it. **It avoids a limit of the product:** with 8,192 requests that read the history outstanding, an otherwise idle venue sheds some. The interface allows 380=4 for a lasting excess of status requests. The known issues named only one firm's limit while orders arrive, and now have this one too. No test covers it. |
 | `OrderHistoryScenarioTest` sends an order before every 50 queries | 1a900c6d | It follows the new rule that reads slow a firm only while orders arrive. The bounds stay, and a new test covers the idle venue. |
+| That new test measures the queries' duration, instead of keeping thousands outstanding | 587ff528 | Stricter. With the rule removed, it fails with 1.77 s against a limit of 1 s, while the replaced test passes both with and without the rule. |
+| The manual exempts a resent replace from the fills' 39=E, after seed 35077000957 | c33f8d20 | **Not allowed by itself.** The interface says nothing of a fill's OrdStatus after a notice, but the manual had promised 39=E without exception. It is now a known issue, and `LateResponderTest` has the expected failure. |
+| No change: seed 35077000847 reported `FALSE_BUSINESS_REJECT` | | The checker's error. In the trace, the reject first came at 10.65 s for a replace. An order with the same ClOrdID and MsgSeqNum followed at 11.36 s, and the reject's repeat, with 97=Y, at 12.32 s. That order never executed. |
+| No change: seed 40078000878 reported `TRADING_HOURS_IGNORED` | | The checker's error. It looked for the halt at 6.15 s, the time of the drop copy's unrelated status request. The refusal is from 4.85 s, and the owner's copy with the same ExecID passed. |
 | `export_refused_order_terms` runs with 59=5 in place of 59=6 | | Allowed: issue 40 adds 59=6. |
