@@ -16,6 +16,8 @@ import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -239,6 +241,29 @@ class HeldRequestTest {
         assertThat(takeReports()).startsWith("K:0").endsWith("k:4").doesNotContain("r:4");
     }
 
+    /** The close frees R, so the engine takes the repeat of its record for the first arrival. K is good till cancel. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linksNoRepeatOfARefusedReplaceToALaterOrderAfterAClose(boolean hasRestarted) {
+        byte[] replace = encodeShedReplace(5, "R", "K", /* receiveTimeNs= */ EngineFixture.getTimestampNs(0));
+        byte[] order = encodeRequest(1, 6, "K", "", request -> request.timeInForce(TimeInForce.GOOD_TILL_CANCEL));
+        fixture.applyRequests(PRIMARY, replace, order);
+        closeDay();
+        if (hasRestarted) {
+            fixture.restartClient(PRIMARY, 0);
+        }
+
+        fixture.applyRequests(PRIMARY, replace);
+        session.logOn(BACKUP, true);
+        fixture.applyRequests(BACKUP, encodeCancel(2, 2, "r", "R", false));
+
+        List<String> reports = takeReports();
+        assertThat(reports).singleElement().asString().startsWith("r:");
+        KnownIssue.expectFailure(
+                "the outcome of the cancel",
+                () -> assertThat(reports).as("the outcome of the cancel").containsExactly("r:8"));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void linksAReplaceThatWasRefusedUnderOverloadBehindTheCopyOfALaterCancel(boolean hasMoved) {
@@ -284,6 +309,10 @@ class HeldRequestTest {
     }
 
     private byte[] encodeShedReplace(long seqNum, String clOrdId, String origClOrdId) {
+        return encodeShedReplace(seqNum, clOrdId, origClOrdId, EngineFixture.getTimestampNs(1_000_000));
+    }
+
+    private byte[] encodeShedReplace(long seqNum, String clOrdId, String origClOrdId, long receiveTimeNs) {
         return encodeHeld(
                 Messages.UNORDERED_FIRST_SEQ_NUM,
                 encodeRequest(
@@ -293,7 +322,7 @@ class HeldRequestTest {
                         origClOrdId,
                         request -> request.requestType(RequestType.REPLACE)
                                 .refusal(Reason.BUSINESS_REJECTED)
-                                .receipt(Receipt.packReceipt(EngineFixture.getTimestampNs(1_000_000), 0))));
+                                .receipt(Receipt.packReceipt(receiveTimeNs, 0))));
     }
 
     private void closeDay() {

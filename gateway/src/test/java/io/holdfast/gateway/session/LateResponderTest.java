@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -196,6 +197,19 @@ class LateResponderTest {
                 .filteredOn(record -> record.pendingStatus() == 'E')
                 .extracting(SequenceRecordDecoder::reportIndex)
                 .containsExactly(3L);
+    }
+
+    @Test
+    void marksAFillAsPendingAfterTheNoticeOfAResentReplace() {
+        fixture.getLeader().setCommitsOnReceipt(false);
+        broker.sendMessage("G", "43=Y|122=20200101-00:00:00.000|11=Y|41=X|55=SYM0|54=1|38=90|40=2|44=10");
+        broker.expectMessage("11=Y|150=E");
+
+        sendFill(3, "X", 40);
+
+        String ordStatus = broker.expectMessage("150=F|14=40|151=60").get("39");
+        KnownIssue.expectFailure(
+                "OrdStatus", () -> assertThat(ordStatus).as("OrdStatus").isEqualTo("E"));
     }
 
     @Test
