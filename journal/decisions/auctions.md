@@ -31,8 +31,20 @@ sending the fills, and the rest in the trades themselves. No function had more t
 
 | option | result |
 | --- | --- |
-| Prefetch along 16 runs of orders at once, in the search and in the trades ([patch](../experiments/auction-prefetch.patch)) | The thread took 1.30 and 1.44 s with it, and 1.41 s without. Four alternating runs on the crowded machine showed no gain either, so it was removed. |
+| Prefetch along 16 runs of orders at once, in the search and in the trades ([patch](../experiments/auction-prefetch.patch)) | The thread took 1.30 and 1.44 s with it, and 1.41 s without. Four alternating runs on the crowded machine showed no gain either, so it was removed. Later, three alternating runs on an idle machine had the last price of a first close after 3.04, 1.74 and 1.39 s with it, and 1.60, 1.64 and 1.54 s without. With one instrument the price took 245, 212 and 257 ms with it, and 341, 302 and 188 ms without. |
 | A first pass that finds every price and makes one trade of each instrument | Not built. Brokers would know the price while their orders can still be cancelled, and a book would then uncross at two prices. Refusing those cancels breaks the rule that no control refuses one. |
 | The same pass and all trades in one entry | Not built. Every other request would wait for the whole close. |
 | The smallest instruments first | Not built. The largest has 5% of the trades, so the last price would come 5% earlier. |
 | Split the search of one huge book over entries | Not built. The book would have to be frozen for cancels too, or its totals kept at every order. |
+
+## The cost to plain orders
+
+`REQUEST_COUNT=5000000 bin/bench-engine holdfast-1` ran alternately on a 32-vCPU AMD EPYC virtual machine, with at most 0.4% of steal time.
+
+| commit | million requests/s in run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| 2a20d516f, before the market's first engine change | 0.420 | 0.476 | 0.512 |
+| 753ebce5c, with all of its features | 0.539 | 0.536 | 0.536 |
+
+The median rose by 13%. That does not prove the limit of 3%: four commits between the two speed the engine up, and the first commit's runs differ by 20%. The 16 bytes that
+a buyer's fill has since for its [cancel](trade-cancel.md#the-reference-price) are not in these runs.
