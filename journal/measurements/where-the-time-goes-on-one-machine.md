@@ -52,3 +52,18 @@ The tail grows with the day. A snapshot takes 2 s at first and 10 s after 20 mil
 | One election in ten minutes | A snapshot every 20 to 50 s on each matcher, the leader included | Six transfers in 150 s. A leader that keeps leading must copy each page at its first change, which once delayed orders by 567 ms. Taking a follower's image instead was not built. |
 | No worse after 80 million requests | Unknown | After 25 million, one pause had no serving leader for 1.2 s, and the next fault fell into its backlog. The followers' lag was not recorded. It came 4 s after 4,000 sessions had logged on again. |
 | A busy host | The match thread | With a fifth of its core taken, the leader's apply lag reached 146 ms. |
+
+## Two comparisons with 0.3.0
+
+[Performance](../../docs/performance.md#against-release-030) has the second, at c33f8d20, with six valid runs. The first, at 2461edb4, had one valid run of 0.3.0 and two of 0.4.0:
+
+| measure | 0.3.0, 9 faults | 0.4.0, 18 faults |
+| --- | --- | --- |
+| The first 150 ms of a kill, median | 82 | 36 |
+| The first 150 ms of a pause or partition, median | 11 | 15 |
+| The whole fault, median | 13 | 22 |
+| The whole fault, maximum | 105 | 38 |
+| 0.5 s without a fault, median | 5.2 | 11 |
+| Further elections a minute | 21 | 6 |
+
+The second is worse for 0.4.0: medians of 22, 32 and 39. The series ran on different hosts, and nothing separates the host from the commits between them.
