@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.holdfast</groupId>
     <artifactId>holdfast</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>holdfast-benchmarks</artifactId>
   <packaging>pom</packaging>

@@ -3,7 +3,7 @@
   The version is the latest cluster version. A released message only gains fields, at the end of its fixed or its
   variable part and with sinceVersion. A node acts on a new field, value or message only once that version is active.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="5"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.holdfast.protocol.sbe" id="1" version="6"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">

@@ -15,6 +15,8 @@ public final class ClusterVersion {
 
     public static final int V5 = 5;
 
+    public static final int V6 = 6;
+
     /** The lowest version under which this build links to a peer and serves clients. */
     public static final int MIN_SERVED = V4;
 
