@@ -244,6 +244,9 @@
       <validValue name="SCOPE_WITH_COPIES" sinceVersion="4">20</validValue>
       <validValue name="DROP_COPY_LOGGED_ON" sinceVersion="4">21</validValue>
       <validValue name="DROP_COPY_WITH_OWN_REPORTS" sinceVersion="4">22</validValue>
+      <validValue name="ORDERS_OF_THE_DAY" sinceVersion="6">23</validValue>
+      <validValue name="FIRM_WITH_REPORTS" sinceVersion="6">24</validValue>
+      <validValue name="FIRM_BLOCKED" sinceVersion="6">25</validValue>
     </enum>
   </types>
 
@@ -1063,6 +1066,8 @@
            description="Counts the reports that are not yet numbered"/>
     <field name="lastReportIndex" id="6" type="int64"/>
     <field name="deliveredReportIndex" id="7" type="int64"/>
+    <field name="ownerLost" id="9" type="Flag" sinceVersion="6"
+           description="Whether its last connection is at a gateway that the leader has declared lost"/>
     <data name="definition" id="8" type="Payload"
            description="A DefineSession with the stored fileFingerprint"/>
   </sbe:message>

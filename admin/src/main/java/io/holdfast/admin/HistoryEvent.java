@@ -18,8 +18,8 @@ import java.util.zip.CRC32C;
  * @param fields in the order of their addition
  */
 public record HistoryEvent(Instant time, Map<String, String> fields) {
-    /** Keeps every line well within one page. */
-    private static final int MAX_VALUE_LENGTH = 2000;
+    /** Holds the text of the longest command, and keeps a line with two such values within one page. */
+    private static final int MAX_VALUE_LENGTH = 6000;
 
     private static final Pattern UNPRINTABLE_PATTERN = Pattern.compile("[^ -~]");
 

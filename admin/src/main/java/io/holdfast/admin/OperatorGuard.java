@@ -35,10 +35,11 @@ import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
-/** Stands before a node's handler of operators: refuses what a role does not allow, and records each command. */
+/** Stands before a node's handler of operators: refuses an outdated release and what a role does not allow, and records each command. */
 public final class OperatorGuard implements LinkHandler {
     /** Every other request, also one that is added later, needs the operator role. */
     private static final Set<Integer> READ_ONLY_TEMPLATE_IDS = Set.of(
@@ -72,14 +73,22 @@ public final class OperatorGuard implements LinkHandler {
 
     private final NodeId nodeId;
     private final Clock clock;
+    private final IntSupplier activeVersion;
     private final LinkHandler service;
     private final NodeQueries queries;
     private final CommandRecorder recorder;
     private final RefusalLog refusalLog;
 
-    public OperatorGuard(NodeId nodeId, Clock clock, History history, Supplier<Keyring> keyring, LinkHandler service) {
+    public OperatorGuard(
+            NodeId nodeId,
+            Clock clock,
+            History history,
+            Supplier<Keyring> keyring,
+            IntSupplier activeVersion,
+            LinkHandler service) {
         this.nodeId = nodeId;
         this.clock = clock;
+        this.activeVersion = activeVersion;
         this.service = service;
         queries = new NodeQueries(history, keyring);
         recorder = new CommandRecorder(history);
@@ -99,6 +108,12 @@ public final class OperatorGuard implements LinkHandler {
     public boolean onMessage(Link link, DirectBuffer buffer, int offset, int length) {
         int templateId =
                 length < Messages.HEADER_LENGTH ? MessageLayout.MALFORMED : Messages.getTemplateId(buffer, offset);
+        // An earlier release skips the records and fields that it does not know. Its status still shows the active
+        // version.
+        if (link.getPeerMaxVersion() < activeVersion.getAsInt() && templateId != QueryNodeDecoder.TEMPLATE_ID) {
+            refuseOutdatedRelease(link, buffer, offset, length);
+            return true;
+        }
         if (READ_ONLY_TEMPLATE_IDS.contains(templateId)) {
             return queries.tryAnswerQuery(link, buffer, offset, length)
                     || service.onMessage(link, buffer, offset, length);
@@ -122,6 +137,17 @@ public final class OperatorGuard implements LinkHandler {
     public void onLinkClosed(Link link, String reason) {
         if (link.getPeer().kind() == NodeId.Kind.OPERATOR) {
             service.onLinkClosed(link, reason);
+        }
+    }
+
+    private void refuseOutdatedRelease(Link link, DirectBuffer buffer, int offset, int length) {
+        String reason = "the operator's release supports cluster version " + link.getPeerMaxVersion() + ", but "
+                + activeVersion.getAsInt() + " is active";
+        refusalLog.logRefusal(link.getPeerCredential().name(), reason);
+        if (length < Messages.HEADER_LENGTH + Long.BYTES) {
+            link.close(reason);
+        } else {
+            OperatorReplies.sendResult(link, buffer.getLong(offset + Messages.HEADER_LENGTH), CommandOutcome.INVALID);
         }
     }
 }

@@ -48,6 +48,17 @@ class HistoryTest {
         assertThat(readCauses()).containsExactly("intact", "text with?a line break");
     }
 
+    @Test
+    void keepsTheWholeTextOfTheLongestCommand() {
+        String command = "x".repeat(4096) + " reason='news'";
+
+        assertThat(HistoryEvent.parseLines(HistoryEvent.ofEpochNanos(1)
+                        .addField("command", command)
+                        .formatLine()))
+                .extracting(event -> event.fields().get("command"))
+                .containsExactly(command);
+    }
+
     private void recordCause(String cause) {
         node.execute(() -> history.recordEvent(
                 History.Topic.OUTAGES, () -> HistoryEvent.ofEpochNanos(1).addField("cause", cause)));

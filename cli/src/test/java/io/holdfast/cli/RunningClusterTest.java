@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.holdfast.config.SessionDefinition;
 import io.holdfast.config.file.BrokersFile;
 import io.holdfast.config.file.ClusterPlan;
+import io.holdfast.config.file.InstrumentsFile;
+import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -154,6 +157,47 @@ class RunningClusterTest {
         assertThat(runAdminCommand("apply-config").parseJson().get("changed")).isEmpty();
         assertThat(runAdminCommand("instruments", "list").output())
                 .containsPattern("\"EDITED\",\"tick_size\":\"0.5\",\"lot_size\":10[^}]*\"halted\":true");
+    }
+
+    @Test
+    void transfersLeadershipToMatcherThatIsBrieflyUnresponsive() {
+        NodeId target = NodeId.ofMatcher((cluster.getClient().findLeader().index() + 1) % 3);
+        cluster.pauseNode(target);
+        CompletableFuture<Void> resumption = CompletableFuture.runAsync(
+                () -> cluster.resumeNode(target), CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS));
+        try {
+            assertThat(cluster.getClient().transferLeadership(target).node()).isEqualTo(target);
+        } finally {
+            resumption.join();
+        }
+    }
+
+    @Test
+    void adjustmentKeepsTheFilesMinPriceAndSaysThatItWasAppliedIfTheFileIsInvalid() throws IOException {
+        Path instrumentsFile = directory.resolve("instruments.csv");
+        runAdminCommand("instruments", "add", "ADJUSTED").assertSuccess();
+        runAdminCommand("instruments", "adjust", "ADJUSTED", "--set", "min_price=0.02", "--set", "max_quantity=7")
+                .assertSuccess();
+        runAdminCommand("instruments", "adjust", "ADJUSTED", "--set", "tick_size=0.02")
+                .assertSuccess();
+        runAdminCommand("instruments", "adjust", "ADJUSTED", "--set", "tick_size=0.001")
+                .assertSuccess();
+        assertThat(cluster.getClient().listInstruments())
+                .filteredOn(instrument -> instrument.symbol().equals("ADJUSTED"))
+                .extracting(instrument -> InstrumentsFile.formatPrice(instrument.minPrice()))
+                .containsExactly("0.02");
+
+        String validText = Files.readString(instrumentsFile);
+        Files.writeString(
+                instrumentsFile, validText + validText.lines().toList().getLast() + "\n");
+        try {
+            runAdminCommand("instruments", "adjust", "ADJUSTED", "--set", "max_quantity=7")
+                    .assertFailure(CommandException.FAILED, "was applied");
+        } finally {
+            Files.writeString(instrumentsFile, validText);
+            runAdminCommand("instruments", "adjust", "ADJUSTED", "--set", "max_quantity=7")
+                    .assertSuccess();
+        }
     }
 
     @Test

@@ -235,7 +235,7 @@ public record ClusterConfig(
                 clusterId,
                 keySource.openKeyring(localId),
                 matchers.size(),
-                ClusterVersion.MIN_SERVED,
+                ClusterVersion.getMinLinkedVersion(maxClusterVersion),
                 maxClusterVersion,
                 linkTls == null ? null : linkTls.createContext());
     }

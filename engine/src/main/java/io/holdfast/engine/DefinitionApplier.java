@@ -105,18 +105,19 @@ final class DefinitionApplier {
     private void defineSession(long timestampNs, DirectBuffer buffer, int offset, int length) {
         String senderCompId = session.wrapAndApplyHeader(buffer, offset, header).senderCompId();
         session.skipTargetCompId();
+        String firm = session.firm();
         int knownId = state.directory.findSessionId(senderCompId);
         boolean isNew = knownId == SessionDirectory.NOT_FOUND;
         if (isNew || !state.directory.hasFingerprint(knownId, session.fileFingerprint())) {
             if (!isNew) {
-                state.dropCopyScopes.prepareRedefinition(knownId, session);
+                state.dropCopyScopes.prepareRedefinition(knownId, session, firm);
                 if (state.directory.changesMifidFields(knownId, session)) {
                     state.directory.addMifidChange(
                             knownId,
                             new MifidChanges.Change(state.matching.getLastExecId(), state.sessions.getEpoch(knownId)));
                 }
             }
-            int sessionId = state.directory.defineSession(senderCompId, session.firm(), buffer, offset, length);
+            int sessionId = state.directory.defineSession(senderCompId, firm, buffer, offset, length);
             if (isNew) {
                 state.numbering.initializeSession(sessionId);
             }

@@ -115,16 +115,27 @@ final class DefinitionChecker {
         // The broker's next Logon, also after a gateway failure, would be refused until it changes its settings.
         boolean changesIdentity = current.fixVersionRaw() != session.fixVersionRaw()
                 || !current.targetCompId().equals(targetCompId);
+        boolean becomesDropCopy = session.dropCopy() == Flag.TRUE && !state.directory.isDropCopy(sessionId);
+        boolean changesFirm = state.directory.findFirmId(firm) != state.directory.getFirmId(sessionId);
         if (state.matching.hasRestingOrders(sessionId)) {
             // A drop copy that has orders, which version 1 allowed, may become a trading session again to cancel them.
-            if (session.dropCopy() == Flag.TRUE && !state.directory.isDropCopy(sessionId)) {
+            if (becomesDropCopy) {
                 return DefinitionConflict.DROP_COPY_WITH_ORDERS;
             }
-            if (state.directory.findFirmId(firm) != state.directory.getFirmId(sessionId)) {
+            if (changesFirm) {
                 return DefinitionConflict.FIRM_WITH_ORDERS;
             }
             if (changesIdentity) {
                 return DefinitionConflict.IDENTITY_WITH_ORDERS;
+            }
+        }
+        if (state.version.isAtLeast(ClusterVersion.V6)) {
+            if (changesFirm && state.matching.getControls().isFirmBlocked(sessionId)) {
+                return DefinitionConflict.FIRM_BLOCKED;
+            }
+            // Status answers and trade cancels go by the session's present firm and kind.
+            if ((changesFirm || becomesDropCopy) && state.matching.hasOrdersOfTheDay(sessionId)) {
+                return DefinitionConflict.ORDERS_OF_THE_DAY;
             }
         }
         // A connection keeps the format that it began with, and the audit must know that format.

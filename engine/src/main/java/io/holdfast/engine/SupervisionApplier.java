@@ -6,6 +6,7 @@ import io.holdfast.engine.matching.OperatorCancel;
 import io.holdfast.engine.matching.OrderFilter;
 import io.holdfast.engine.matching.Supervision;
 import io.holdfast.engine.matching.order.Instrument;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelOrdersDecoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -152,7 +153,10 @@ final class SupervisionApplier {
     /** Queues none if one is unknown. */
     private boolean tryQueueInstruments(String symbols) {
         if (symbols.isEmpty()) {
-            pendingInstruments.addAll(supervision.listInstruments());
+            boolean skipsDelisted = state.version.isAtLeast(ClusterVersion.V6);
+            supervision.listInstruments().stream()
+                    .filter(instrument -> !(skipsDelisted && instrument.isDelisted()))
+                    .forEach(pendingInstruments::add);
             return true;
         }
         for (String symbol : new LinkedHashSet<>(List.of(symbols.split(Messages.SYMBOL_SEPARATOR, -1)))) {

@@ -15,7 +15,9 @@ import io.holdfast.protocol.sbe.DefinitionConflict;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,6 +73,7 @@ class ChangeSetTest {
         fixture.applyOperatorCommand(TestMessages.encodeCancelFirmOrders("F"));
         fixture.finishBackgroundWork();
         session.close(2, 2);
+        closeDay();
         stageRows(2, 0, encodeNewSessions(0, 1)[0], row);
         assertThat(commitRows(2, 2)).isEqualTo(CommandOutcome.OK);
         assertThat(engine.getSessions().getSessionCount()).isEqualTo(2);
@@ -84,6 +87,51 @@ class ChangeSetTest {
                         DefinitionConflict.NONE,
                         DefinitionConflict.IDENTITY_WHILE_LOGGED_ON,
                         DefinitionConflict.INVALID);
+    }
+
+    @Test
+    void keepsFirmAndKindUntilTheCloseOfADayWithATrade() {
+        TestSession seller = fixture.addSession("H");
+        seller.logOn(PRIMARY);
+        session.sendOrder(TimeInForce.GOOD_TILL_CANCEL);
+        closeDay();
+        seller.sendOrders(1, TestSession.SELL, 1);
+        session.close(2, 2);
+
+        assertThat(checkRows(TO_OTHER_FIRM, TO_DROP_COPY)).containsOnly(DefinitionConflict.ORDERS_OF_THE_DAY);
+        closeDay();
+        assertThat(checkRows(TO_OTHER_FIRM, TO_DROP_COPY)).containsOnly(DefinitionConflict.NONE);
+    }
+
+    @Test
+    void movesToAnotherFirmOnlyWithDeliveredReportsAndDoesNotResendThem() {
+        session.sendOrders(1);
+        session.close(1, 1);
+        closeDay();
+        assertThat(checkRows(TO_OTHER_FIRM)).containsExactly(DefinitionConflict.FIRM_WITH_REPORTS);
+
+        session.logOn(PRIMARY);
+        assertThat(session.resendAll()).hasSize(2);
+        session.close(2, 2);
+        assertThat(fixture.applyOperatorCommand(TO_OTHER_FIRM)).isEqualTo(CommandOutcome.OK);
+
+        session.logOn(PRIMARY);
+        assertThat(session.resendAll()).isEmpty();
+        session.sendOrders(1);
+        session.sendWatermark(3, 2);
+        assertThat(session.resendAll()).singleElement().asString().endsWith("=3");
+    }
+
+    @Test
+    void keepsASessionInABlockedFirm() {
+        assertThat(fixture.applyOperatorCommand(TestMessages.encodeMessage(buffer -> new SetFirmBlockedEncoder()
+                        .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                        .blocked(Flag.TRUE)
+                        .firm("F")
+                        .limit())))
+                .isEqualTo(CommandOutcome.OK);
+
+        assertThat(checkRows(TO_OTHER_FIRM)).containsExactly(DefinitionConflict.FIRM_BLOCKED);
     }
 
     @Test
@@ -142,6 +190,11 @@ class ChangeSetTest {
             assertThat(stageRows(1, 0, row)).isEqualTo(CommandOutcome.INVALID);
             assertThat(checkRows(row)).isEmpty();
         }
+    }
+
+    private void closeDay() {
+        fixture.applyCommands(TestMessages.encodeCloseDay(0));
+        fixture.finishBackgroundWork();
     }
 
     private List<DefinitionConflict> checkRows(byte[]... rows) {

@@ -4,9 +4,12 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.DefineVenueEncoder;
 import io.holdfast.protocol.sbe.Flag;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,7 +129,8 @@ class DropCopyTest {
         formerTrader.logOn(PRIMARY);
         formerTrader.sendOrders(1);
         trader.sendOrders(1, TestSession.SELL, 1);
-        fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE));
+        closeDay(fixture);
+        assertThat(fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE))).isEqualTo(CommandOutcome.OK);
         trader.sendOrders(2);
         formerTrader.close(3, 3);
 
@@ -147,6 +151,7 @@ class DropCopyTest {
             session.logOn(PRIMARY);
             session.sendOrders(1);
             trader.sendOrders(1, TestSession.SELL, 1);
+            closeDay(fixture);
             assertThat(fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE))).isEqualTo(CommandOutcome.OK);
             trader.sendOrders(1, TestSession.SELL, 2);
             session.close(reportCount, reportCount);
@@ -170,6 +175,7 @@ class DropCopyTest {
         formerTrader.sendOrders(1);
         formerTrader.close(1, 1);
         trader.sendOrders(1, TestSession.SELL, 1);
+        closeDay(fixture);
         assertThat(fixture.applyOperatorCommand(encodeDropCopy(Flag.TRUE))).isEqualTo(CommandOutcome.OK);
         trader.sendOrders(1);
 
@@ -189,6 +195,16 @@ class DropCopyTest {
         assertThat(fixture.applyOperatorCommand(TestMessages.encodeSession("S1", "G", _ -> {})))
                 .isEqualTo(CommandOutcome.OK);
         assertThat(copy.readStoredReports()).hasSize(1);
+    }
+
+    /** Retains every report. */
+    private static void closeDay(EngineFixture fixture) {
+        byte[] venue = TestMessages.encodeVenue(EngineFixture.LEASE);
+        new DefineVenueEncoder()
+                .wrap(new UnsafeBuffer(venue), Messages.HEADER_LENGTH)
+                .reportRetentionNs(Long.MAX_VALUE);
+        fixture.applyCommands(venue, TestMessages.encodeCloseDay(0));
+        fixture.finishBackgroundWork();
     }
 
     private static byte[] encodeDropCopy(Flag enabled) {

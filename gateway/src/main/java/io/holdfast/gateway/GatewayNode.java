@@ -202,6 +202,7 @@ public final class GatewayNode implements Agent {
                                 environment.getClock(),
                                 history,
                                 credentials.keyring(),
+                                client::getActiveVersion,
                                 new GenerationRequests(environment, binding, operators))));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
             if (peer.index() != index) {

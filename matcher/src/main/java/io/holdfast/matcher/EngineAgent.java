@@ -256,6 +256,7 @@ final class EngineAgent implements Agent {
                         environment.getClock(),
                         history,
                         connections.keyring(),
+                        engine::getActiveVersion,
                         new GenerationRequests(
                                 environment, connections.binding(), new QuarantineRequests(quarantine, operators))));
     }

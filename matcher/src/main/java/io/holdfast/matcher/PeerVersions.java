@@ -38,7 +38,7 @@ final class PeerVersions {
     int getCommonVersion() {
         return areGatewaysLinked && (unlinkedMatcherSet & ~retiredSet.getAsInt()) == 0
                 ? linkedVersion
-                : ClusterVersion.MIN_SERVED;
+                : ClusterVersion.getMinLinkedVersion(ownMaxVersion);
     }
 
     boolean isLinked(NodeId peer) {

@@ -11,10 +11,13 @@ import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CancelFirmOrdersEncoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.CommandResultDecoder;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.ListClosedDaysEncoder;
 import io.holdfast.protocol.sbe.ListInstrumentsEncoder;
 import io.holdfast.protocol.sbe.ListReportsEncoder;
 import io.holdfast.protocol.sbe.ListSessionsEncoder;
@@ -80,6 +83,21 @@ class OperatorTest {
     }
 
     @Test
+    void answersOnlyTheStatusQueryOfAReleaseBelowTheActiveVersion() {
+        cluster.maxClusterVersion = ClusterVersion.LATEST - 1;
+        ScriptedClient outdated = new ScriptedClient(cluster, new NodeId(NodeId.Kind.OPERATOR, 0));
+        outdated.sendMessage(leader, encodeCancelFirm(1, "FIRM"));
+        outdated.sendMessage(follower, encodeMessage(new ListClosedDaysEncoder(), request -> request.commandId(2)));
+        outdated.sendMessage(leader, encodeMessage(new QueryNodeEncoder(), _ -> {}));
+
+        assertThat(waitForOutcome(outdated, leader, 1)).isEqualTo(CommandOutcome.INVALID);
+        assertThat(waitForOutcome(outdated, follower, 2)).isEqualTo(CommandOutcome.INVALID);
+        assertThat(outdated.waitForMessage(leader, new NodeStatusDecoder(), _ -> true)
+                        .activeVersion())
+                .isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
     void pipelinedCommandsAreAnsweredInOrder() {
         listRange(1, 256).forEach(commandId -> operator.sendMessage(leader, encodeCancelFirm(commandId, "FIRM")));
         waitForOutcome(operator, leader, 256);
@@ -129,6 +147,21 @@ class OperatorTest {
 
         assertThat(waitForOutcome(operator, 2, 0)).isEqualTo(CommandOutcome.INVALID);
         assertThat(waitForOutcome(operator, 2, 1)).isEqualTo(CommandOutcome.OK);
+    }
+
+    @Test
+    void listsTheOwnerOfASessionAsLostAfterItsGatewayHasCrashed() {
+        gateway.logOn(0, 1);
+        gateway.client.getNode().kill();
+        cluster.simulator.runFor(10 * TestCluster.SECOND_NS);
+
+        assertThat(fetchAllItems(cursor -> encodeMessage(
+                        new ListSessionsEncoder(),
+                        list -> list.commandId(cursor).cursor(cursor))))
+                .map(item -> decodeMessage(new SessionInfoDecoder(), item))
+                .filteredOn(session -> session.ownerLost() == Flag.TRUE)
+                .extracting(SessionInfoDecoder::sessionId)
+                .containsExactly(0);
     }
 
     @Test

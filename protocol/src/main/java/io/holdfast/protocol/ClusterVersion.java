@@ -17,10 +17,15 @@ public final class ClusterVersion {
 
     public static final int V6 = 6;
 
-    /** The lowest version under which this build links to a peer and serves clients. */
+    /** The lowest version under which this build serves clients. */
     public static final int MIN_SERVED = V4;
 
     public static final int LATEST = MessageHeaderEncoder.SCHEMA_VERSION;
 
     private ClusterVersion() {}
+
+    /** Returns the lowest version of a peer that gets a link. A release links only to its predecessor and later ones. */
+    public static int getMinLinkedVersion(int maxVersion) {
+        return Math.max(MIN_SERVED, maxVersion - 1);
+    }
 }

@@ -398,7 +398,7 @@ class ClOrdIdChainScenarioTest extends RestingOrderScenario {
 
     private void upgradeNode(ClusterMember member) {
         member.node.kill();
-        member.setMaxClusterVersion(ClusterVersion.LATEST);
+        member.setMaxClusterVersion(ClusterVersion.V5);
         endOutage();
         simulator.runFor(SECOND_NS);
     }

@@ -40,11 +40,11 @@ class FencingScenarioTest {
         venue.runForMs(1000);
 
         matchers.get(2).node.getDisk().wipe();
-        matchers.get(2).setMaxClusterVersion(ClusterVersion.V4);
+        matchers.get(2).setMaxClusterVersion(ClusterVersion.V5);
         matchers.get(2).node.start();
         venue.runForMs(1000);
 
-        assertThat(matchers.get(2).node.getStopReason().orElseThrow()).contains("another process already runs");
+        assertThat(matchers.get(2).node.getStopReason().orElseThrow()).contains("has fenced");
     }
 
     @Test

@@ -37,11 +37,11 @@ class GatewayMembershipScenarioTest {
 
     @Test
     void retiresGatewayThatKeepsTheLatestVersionFromActivating() {
-        gateway.setMaxClusterVersion(ClusterVersion.V4);
+        gateway.setMaxClusterVersion(ClusterVersion.V5);
         startCluster();
         gateway.node.kill();
         simulator.runFor(SECOND_NS);
-        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.V4);
+        assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.V5);
 
         setMembership(/* isRetired= */ true);
 

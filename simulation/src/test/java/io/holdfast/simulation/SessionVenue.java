@@ -173,14 +173,18 @@ final class SessionVenue {
         return tryCommitCommand(command, length);
     }
 
-    /** Restarts one node after another with the latest cluster version. */
+    /** Restarts one node after another, once for each cluster version up to the latest. */
     void upgradeCluster() {
-        for (ClusterMember member : cluster.members) {
-            member.setMaxClusterVersion(ClusterVersion.LATEST);
-            member.node.kill();
-            endFaults();
-            runForMs(1000);
-        }
+        int version = (int) cluster.findLeader().orElseThrow().getGauge("cluster_version");
+        do {
+            version = Math.min(version + 1, ClusterVersion.LATEST);
+            for (ClusterMember member : cluster.members) {
+                member.setMaxClusterVersion(version);
+                member.node.kill();
+                endFaults();
+                runForMs(1000);
+            }
+        } while (version < ClusterVersion.LATEST);
         assertThat(cluster.findLeader().orElseThrow().getGauge("cluster_version"))
                 .isEqualTo(ClusterVersion.LATEST);
     }

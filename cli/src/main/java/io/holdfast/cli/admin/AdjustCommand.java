@@ -58,7 +58,7 @@ final class AdjustCommand extends AdminCommand {
             ClusterFile file, OperatorClient client, String symbol, Map<String, String> columns, String reason) {
         client.queryLeader().requireVersion(ClusterVersion.V5, "the adjustment of an instrument");
         return RowEditor.commitEdit(file, client, "the adjustment of " + symbol, leader -> {
-            InstrumentDefinition instrument = applyColumns(client.listInstruments(leader), symbol, columns);
+            InstrumentDefinition instrument = applyColumns(file, client.listInstruments(leader), symbol, columns);
             return new RowEditor.Edit(
                     Requests.encodeDefinition((buffer, offset) -> instrument.encodeAdjustment(
                             buffer, offset, columns.containsKey("reference_price"), reason)),
@@ -67,12 +67,19 @@ final class AdjustCommand extends AdminCommand {
     }
 
     private static InstrumentDefinition applyColumns(
-            List<InstrumentDefinition> instruments, String symbol, Map<String, String> columns) {
-        Map<String, String> row = new LinkedHashMap<>(InstrumentsFile.toRow(instruments.stream()
+            ClusterFile file, List<InstrumentDefinition> instruments, String symbol, Map<String, String> columns) {
+        InstrumentDefinition committed = instruments.stream()
                 .filter(instrument -> instrument.symbol().equals(symbol))
                 .findFirst()
                 .orElseThrow(() ->
-                        new CommandException(CommandException.REFUSED, "there is no instrument '" + symbol + "'"))));
+                        new CommandException(CommandException.REFUSED, "there is no instrument '" + symbol + "'"));
+        Map<String, String> row = new LinkedHashMap<>(InstrumentsFile.toRow(committed));
+        // Only a min_price that the file leaves to its default follows the tick size.
+        if (columns.containsKey("tick_size")
+                && FileStatus.isPresent(file.instrumentsPath())
+                && InstrumentsFile.hasCell(file.instrumentsPath(), symbol, "min_price")) {
+            row.put("min_price", InstrumentsFile.formatPrice(committed.minPrice()));
+        }
         row.putAll(columns);
         return InstrumentsFile.parseRow(row);
     }
@@ -81,6 +88,10 @@ final class AdjustCommand extends AdminCommand {
         if (FileStatus.isPresent(file.instrumentsPath())) {
             columns.keySet()
                     .forEach(column -> InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), column));
+        }
+        // An instrument that is listed again stays halted, although no column says so.
+        if (instrument.halted() && columns.containsKey("delisted")) {
+            PhaseCommand.saveHalts(file, List.of(instrument), /* isHalted= */ true);
         }
     }
 }

@@ -1,11 +1,8 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.file.ClusterFile;
-import io.holdfast.config.file.RestrictionsFile;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.operator.OperatorClient;
-import io.holdfast.control.operator.RowChange;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -36,8 +33,6 @@ final class DelistCommand extends AdminCommand {
                 symbol,
                 new TreeMap<>(Map.of("delisted", "true", "halted", "true")),
                 reasonOption.getReason());
-        RestrictionsFile.ofSibling(file.path())
-                .setRestricted(List.of(RowChange.Kind.INSTRUMENT.formatSubject(symbol)), true);
         output.printResult(
                 "Delisted " + symbol + ". Cancelled orders: " + cancelledCount + ".",
                 new Row().addValue("symbol", symbol).addValue("cancelled_orders", cancelledCount));

@@ -13,10 +13,13 @@ import io.holdfast.control.operator.QuarantineProcedure;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.Membership;
 import io.holdfast.protocol.FailedRequest;
+import io.holdfast.protocol.InstrumentIdentifiers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -66,14 +69,22 @@ public final class QuarantineCommand extends AdminCommand {
         Predicate<ClusterStatus> hasResumed = status -> status.findLeader()
                 .filter(node -> node.appliedIndex() >= entryIndex)
                 .isPresent();
-        saveHalt(file, client, marker.symbol(), hasResumed.test(client.queryMatchers()));
+        boolean namesSymbol = !marker.symbol().isEmpty() && !marker.symbol().equals(InstrumentIdentifiers.NO_SYMBOL);
+        if (namesSymbol) {
+            saveHalt(file, client, marker.symbol(), hasResumed.test(client.queryMatchers()));
+        }
         // Each matcher that has stored the marker has dropped its note, so a majority with one means a further failure.
         Predicate<ClusterStatus> hasFailedAgain =
                 status -> file.config().getMembership().isQuorum(Membership.toSet(status.listStoppedNodes()));
         ClusterStatus status = Polling.pollUntil(client::queryMatchers, hasResumed.or(hasFailedAgain), RESUME_TIMEOUT);
+        String haltText = namesSymbol
+                ? " Its instrument " + marker.symbol() + " is halted."
+                : hasResumed.test(status)
+                        ? saveUnsavedHalts(file, client)
+                        : " Repeat the command after the matchers have resumed, to save its instrument's halt.";
         output.printResult(
                 "Quarantined " + marker.describeRequest() + "."
-                        + (marker.symbol().isEmpty() ? "" : " Its instrument " + marker.symbol() + " is halted.")
+                        + haltText
                         + (hasResumed.test(status)
                                 ? " The matchers have resumed."
                                 : " The matchers have not yet resumed: " + status.describeProblems()),
@@ -91,6 +102,22 @@ public final class QuarantineCommand extends AdminCommand {
         if (!halted.isEmpty()) {
             PhaseCommand.saveHalts(file, halted, /* isHalted= */ true);
         }
+    }
+
+    /** Only the engine knows the instrument of a request by ISIN or by OrderID. Returns the text for the result. */
+    private static String saveUnsavedHalts(ClusterFile file, OperatorClient client) {
+        Set<String> savedSymbols = readListedInstruments(file).stream()
+                .filter(InstrumentDefinition::halted)
+                .map(InstrumentDefinition::symbol)
+                .collect(Collectors.toSet());
+        List<InstrumentDefinition> halted = client.listInstruments().stream()
+                .filter(instrument -> instrument.halted() && !savedSymbols.contains(instrument.symbol()))
+                .toList();
+        if (halted.isEmpty()) {
+            return "";
+        }
+        PhaseCommand.saveHalts(file, halted, /* isHalted= */ true);
+        return halted.stream().map(InstrumentDefinition::symbol).collect(Collectors.joining(", ", " Halted: ", "."));
     }
 
     private static List<InstrumentDefinition> readListedInstruments(ClusterFile file) {

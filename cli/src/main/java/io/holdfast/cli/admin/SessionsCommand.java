@@ -97,7 +97,7 @@ public final class SessionsCommand {
                     .addValue("enabled", definition.enabled())
                     .addValue("drop_copy", definition.dropCopy())
                     .addValue("venue_wide", definition.venueWide())
-                    .addValue("logged_on", session.isLoggedOn())
+                    .addValue("logged_on", session.isServed())
                     .addValue(
                             "gateway",
                             session.owner() == null ? null : session.owner().toString())
@@ -333,7 +333,7 @@ public final class SessionsCommand {
         }
 
         private String describeRestriction(SessionInfo session) {
-            if (session.isLoggedOn()) {
+            if (session.isServed()) {
                 return ", which is logged on,";
             }
             return session.definition().resetAtEndOfDay() && (nextInbound == null || nextOutbound == null)

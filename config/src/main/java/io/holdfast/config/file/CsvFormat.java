@@ -85,6 +85,13 @@ record CsvFormat(List<String> requiredColumns, List<String> optionalColumns, Tex
         });
     }
 
+    /** Tells whether the row of {@code key} has a value in {@code column}. */
+    boolean hasCell(Path file, String key, String column) {
+        return readTable(file).stream()
+                .anyMatch(row -> key.equals(row.values().get(requiredColumns.getFirst()))
+                        && !row.values().getOrDefault(column, "").isEmpty());
+    }
+
     private void mergeRows(
             Path file, List<Map<String, String>> newRows, BinaryOperator<Map<String, String>> updateRow) {
         String keyColumn = requiredColumns.getFirst();

@@ -88,6 +88,10 @@ public final class InstrumentsFile {
         FORMAT.putCells(file, instruments.stream().map(InstrumentsFile::toRow).toList(), column);
     }
 
+    public static boolean hasCell(Path file, String symbol, String column) {
+        return FORMAT.hasCell(file, symbol, column);
+    }
+
     /**
      * Validates a row that comes from the command line.
      *

@@ -146,6 +146,13 @@ final class Election {
         }
     }
 
+    /** This replica has just given up its own leadership, and may win the next election. */
+    void onStepDown(long nowNs) {
+        cause = ElectionCause.STEP_DOWN;
+        detectionNs = 0;
+        suspicionStartNs = nowNs;
+    }
+
     void onHandover(long term, long lastIndex) {
         handoverTerm = term;
         handoverIndex = lastIndex;

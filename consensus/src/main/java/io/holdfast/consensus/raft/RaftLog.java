@@ -410,6 +410,9 @@ public final class RaftLog implements ReplicatedLog {
             workCount += leader.doWork(nowNs);
             policy.reviewLeadership(nowNs);
             leader.checkTransferAndStepDown(policy.isReplacementOverdue(nowNs), nowNs);
+            if (!replica.isLeading()) {
+                election.onStepDown(nowNs);
+            }
         }
         invariants.checkState(replica.isLeading(), applier.getAppliedIndex());
         publishRole();

@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.ElectionCause;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.TransferReason;
 import io.holdfast.platform.simulation.DiskFaults;
@@ -9,6 +10,7 @@ import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -67,6 +69,26 @@ class HandoverRuleTest {
         assertThat(cluster.getLog(leader).getTransferCount(TransferReason.MAJORITY_DELAY))
                 .isOne();
         return delayMs;
+    }
+
+    @Test
+    void countsItsOwnStepDownAsTheCauseOfItsNextElection() {
+        List<Integer> followers = IntStream.range(0, memberCount)
+                .filter(member -> member != leader)
+                .boxed()
+                .toList();
+        // No follower can reach a majority without the leader, whose log is the longest.
+        followers.forEach(first -> followers.stream()
+                .filter(second -> first < second)
+                .forEach(second -> network.partition(cluster.getNode(first), cluster.getNode(second))));
+        followers.forEach(member -> cluster.getNode(member).pause());
+        cluster.runFor(700 * MS);
+        List<String> causes = new ArrayList<>();
+        cluster.getLog(leader).setLeaderChangeListener(change -> causes.add(change.cause()));
+        followers.forEach(member -> cluster.getNode(member).resume());
+        cluster.runFor(2000 * MS);
+
+        assertThat(causes).containsExactly(ElectionCause.STEP_DOWN.getDescription());
     }
 
     @Test

@@ -54,11 +54,12 @@ final class ChangeSet {
     }
 
     /**
-     * Returns OK, CONFLICT, STALE_REVISION, or NOT_FOUND if another change set has replaced this one. An attempt whose
-     * reply was lost may have applied the rows, whatever the outcome of its repeat.
+     * Returns OK, CONFLICT, STALE_REVISION, or NOT_FOUND if another change set has replaced this one. The repeat of an
+     * attempt whose reply was lost gets that attempt's outcome.
      */
     CommandOutcome commitRows(OperatorClient client, DefinitionRevision revision) {
-        return client.callWithLeader(leader -> stageAndCommitRows(client, leader.node(), revision));
+        long requestId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        return client.callWithLeader(leader -> stageAndCommitRows(client, leader.node(), revision, requestId));
     }
 
     private List<String> checkRows(OperatorClient client, NodeId leader) {
@@ -80,13 +81,14 @@ final class ChangeSet {
     }
 
     /** The commit's outcome is enough, because it is NOT_FOUND unless every row was staged. */
-    private CommandOutcome stageAndCommitRows(OperatorClient client, NodeId leader, DefinitionRevision revision) {
+    private CommandOutcome stageAndCommitRows(
+            OperatorClient client, NodeId leader, DefinitionRevision revision, long requestId) {
         long changeSetId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         List<Requests.NodeRequest> commands = new ArrayList<>();
         chunks.forEach(chunk -> commands.add(Requests.createOperatorCommand(
                 Requests.encodeStageDefinitions(changeSetId, chunk.firstRowIndex(), chunk.items()))));
         commands.add(Requests.createOperatorCommand(
-                Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision, /* requestId= */ 0));
+                Requests.encodeCommitDefinitions(changeSetId, rows.size()), revision, requestId));
         List<CommandOutcome> outcomes = client.commitRequests(leader, commands);
         if (outcomes.contains(CommandOutcome.NOT_LEADER)) {
             throw new UnservedRequestException("the leader changed");

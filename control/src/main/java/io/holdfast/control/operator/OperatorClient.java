@@ -49,9 +49,9 @@ public final class OperatorClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final int MAX_COMMANDS_IN_FLIGHT = 256;
-    private static final int MAX_TRANSFER_ATTEMPT_COUNT = 3;
     private static final int ANY_FOLLOWER = -1;
 
     private final ClusterConfig config;
@@ -101,7 +101,15 @@ public final class OperatorClient implements AutoCloseable {
 
     /** A leader takes no command until it has activated a served cluster version. */
     public NodeStatus queryLeader() {
-        return waitForLeader(leader -> leader.activeVersion() >= ClusterVersion.MIN_SERVED, "no leader was found");
+        NodeStatus leader =
+                waitForLeader(node -> node.activeVersion() >= ClusterVersion.MIN_SERVED, "no leader was found");
+        if (leader.activeVersion() > ClusterVersion.LATEST) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "cluster version " + leader.activeVersion() + " is active, but this release supports only "
+                            + ClusterVersion.LATEST + "; use the release that the nodes run");
+        }
+        return leader;
     }
 
     /** Passes the leader to {@code action}, and repeats that while a request of it is not served. It must be idempotent. */
@@ -192,18 +200,25 @@ public final class OperatorClient implements AutoCloseable {
         return outcomes;
     }
 
-    /** Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. */
+    /**
+     * Hands leadership to {@code target}, or for null to the most current follower, and returns the new leader. The request is
+     * repeated, because a follower that is briefly slow is refused, misses the transfer's timeout, or is replaced at once.
+     */
     public NodeStatus transferLeadership(@Nullable NodeId target) {
         NodeStatus leader = queryLeader();
-        if (target == null) {
-            return replaceLeader(leader, null);
-        }
-        for (int attemptCount = 0; !leader.node().equals(target); attemptCount++) {
-            if (attemptCount == MAX_TRANSFER_ATTEMPT_COUNT) {
+        long firstTerm = leader.term();
+        long startNs = System.nanoTime();
+        CommandOutcome outcome = CommandOutcome.OK;
+        while (target == null ? leader.term() == firstTerm : !leader.node().equals(target)) {
+            if (System.nanoTime() - startNs >= TRANSFER_TIMEOUT.toNanos()) {
+                checkOutcome(outcome, "the transfer of leadership");
                 throw new CommandException(
-                        CommandException.UNAVAILABLE, target + " did not take over from " + leader.node());
+                        CommandException.UNAVAILABLE,
+                        (target == null ? "no follower took" : target + " did not take") + " over from "
+                                + leader.node());
             }
-            leader = replaceLeader(leader, target);
+            outcome = requestTransfer(leader, target);
+            leader = queryLeader();
         }
         return leader;
     }
@@ -305,26 +320,22 @@ public final class OperatorClient implements AutoCloseable {
         loop.stop();
     }
 
-    /** Requests a transfer, and returns the next leader, which another handover may have chosen. */
-    private NodeStatus replaceLeader(NodeStatus oldLeader, @Nullable NodeId target) {
-        NodeRequest request = Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index());
-        CommandOutcome outcome = readOutcome(awaitReply(oldLeader.node(), sendRequest(oldLeader.node(), request)));
-        Predicate<NodeStatus> isNewer = leader -> leader.term() > oldLeader.term();
-        // A leader that already hands over to another matcher answers CONFLICT too.
-        boolean hasLeaderChanged = outcome == CommandOutcome.NOT_LEADER
-                || (outcome == CommandOutcome.CONFLICT
-                        && Polling.waitUntil(
-                                () -> queryMatchers()
-                                        .findLeader()
-                                        .filter(isNewer)
-                                        .isPresent(),
-                                STATUS_TIMEOUT));
-        if (!hasLeaderChanged) {
+    /** Requests a transfer, and waits a short time for the next leader, which another transfer may have chosen. */
+    private CommandOutcome requestTransfer(NodeStatus oldLeader, @Nullable NodeId target) {
+        CommandOutcome outcome = requestOutcome(
+                oldLeader.node(), Requests.createTransferLeadership(target == null ? ANY_FOLLOWER : target.index()));
+        boolean isTemporary = outcome == CommandOutcome.NOT_LEADER
+                || (outcome == CommandOutcome.CONFLICT && config.matchers().size() > 1);
+        if (!isTemporary) {
             checkOutcome(outcome, "the transfer of leadership");
         }
-        return waitForLeader(
-                isNewer,
-                (target == null ? "no follower took" : target + " did not take") + " over from " + oldLeader.node());
+        Polling.waitUntil(
+                () -> queryMatchers()
+                        .findLeader()
+                        .filter(leader -> leader.term() > oldLeader.term())
+                        .isPresent(),
+                STATUS_TIMEOUT);
+        return outcome;
     }
 
     private NodeStatus waitForLeader(Predicate<NodeStatus> condition, String failure) {

@@ -172,6 +172,11 @@ public record RowChange(
                 "drop_copy cannot become false until its connection has ended; disable it first";
             case DROP_COPY_WITH_OWN_REPORTS ->
                 "drop_copy cannot become false until it has received the reports of its own orders";
+            case ORDERS_OF_THE_DAY ->
+                "firm cannot change, nor drop_copy become true, until the close of a day on which it had an order";
+            case FIRM_WITH_REPORTS ->
+                "firm cannot change until it has received the reports of its orders, and its connection has ended";
+            case FIRM_BLOCKED -> "firm cannot change while that firm is blocked; see 'holdfast firms unblock'";
             case CAPACITY -> "the venue cannot hold more instruments";
             case INVALID, NONE, NULL_VAL, SBE_UNKNOWN -> "its values are invalid";
         };

@@ -1,8 +1,11 @@
 package io.holdfast.control.operator;
 
+import io.holdfast.config.ConfigException;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.control.CommandException;
 import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import java.io.UncheckedIOException;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 
@@ -33,11 +36,20 @@ public final class RowEditor {
             outcome = result.outcome();
             affectedCount = result.affectedCount();
             if (outcome == CommandOutcome.OK) {
-                edit.afterCommit().run();
-                revision.saveAfterRowEdit();
+                finishEdit(edit, revision, description);
             }
         }
         OperatorClient.checkOutcome(outcome, description);
         return affectedCount;
+    }
+
+    /** Any other exit code would tell the operator that nothing has changed, or that the outcome is unknown. */
+    private static void finishEdit(Edit edit, DefinitionRevision revision, String description) {
+        try {
+            edit.afterCommit().run();
+            revision.saveAfterRowEdit();
+        } catch (ConfigException | CommandException | UncheckedIOException | IllegalArgumentException e) {
+            throw new CommandException(description + " was applied, but the files may lack it: " + e.getMessage());
+        }
     }
 }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The committed state of one FIX session.
  *
  * @param owner the gateway of the latest Logon, or null before the first
+ * @param isLoggedOn whether its last connection has no recorded end
+ * @param isServed whether it is logged on at a gateway that is not lost
  * @param backlogCount how many reports are not known to have been written to the broker's socket
  */
 public record SessionInfo(
@@ -20,6 +22,7 @@ public record SessionInfo(
         SessionDefinition definition,
         @Nullable NodeId owner,
         boolean isLoggedOn,
+        boolean isServed,
         long nextInboundSeqNum,
         long nextOutboundSeqNum,
         long lastReportIndex,
@@ -33,6 +36,7 @@ public record SessionInfo(
                 SessionDefinition.decodeMessage(definition, 0),
                 decoder.ownerClientId() < 0 ? null : NodeId.ofGateway(decoder.ownerClientId()),
                 decoder.loggedOn() == Flag.TRUE,
+                decoder.loggedOn() == Flag.TRUE && decoder.ownerLost() != Flag.TRUE,
                 decoder.nextInboundSeqNum(),
                 decoder.nextOutboundSeqNum(),
                 decoder.lastReportIndex(),

@@ -105,7 +105,7 @@ public record SessionMoves(OperatorClient client, ClusterConfig config, int reco
         for (SessionInfo session : client.listSessions()) {
             String name = session.definition().senderCompId();
             NodeId target = findTarget.apply(name);
-            if (session.isLoggedOn() && session.owner() != null && target != null && !target.equals(session.owner())) {
+            if (session.isServed() && session.owner() != null && target != null && !target.equals(session.owner())) {
                 moves.add(new Move(
                         session.sessionId(),
                         name,

@@ -73,7 +73,8 @@ public record SlowRequest(Delay response, List<Delay> delays) {
                 delays.stream().anyMatch(delay -> delay.stage().equals("replication") && isMajor(delay));
         List<Delay> path = delays.stream()
                 .filter(delay -> delay.node().equals(response.node())
-                        || delay.state().startsWith("leader")
+                        // A new leader has measured the silence of the previous one.
+                        || (delay.state().startsWith("leader") && !delay.stage().equals("leader_silence"))
                         || (isReplicationSlow && delay.stage().equals("log_write")))
                 .toList();
         return path.stream()

@@ -44,6 +44,14 @@ class SlowRequestTest {
                 .contains(FOLLOWER_WRITE);
     }
 
+    @Test
+    void namesTheFailoverAndNotTheSilenceThatTheNewLeaderHasMeasured() {
+        Delay silence = createDelay(NodeId.ofMatcher(1), "leader", "leader_silence", 1000, 800);
+        Delay failover = createDelay(NodeId.ofGateway(0), "ready", "gateway_failover", 1000, 35);
+
+        assertThat(selectDelays(COMMIT, silence, failover).findCause()).contains(failover);
+    }
+
     private static SlowRequest selectDelays(Delay... candidates) {
         return SlowRequest.selectDelays(RESPONSE, Stream.of(candidates));
     }

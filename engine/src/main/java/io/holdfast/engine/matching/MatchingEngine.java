@@ -587,6 +587,13 @@ public final class MatchingEngine {
         return state.sessionOrders.getOrderCount(sessionId) != 0;
     }
 
+    /** Tells whether an order of the session has finished, or a request has used a ClOrdID, since the last close. */
+    public boolean hasOrdersOfTheDay(int sessionId) {
+        return state.sessionOrders.getLastFinishedOrder(sessionId) != 0
+                || state.history.hasRecords(sessionId)
+                || state.clOrdIds.getSessionBytes(sessionId) > 0;
+    }
+
     /** Returns about how much memory the session's orders and ClOrdIDs take. */
     public long getSessionBytes(int sessionId) {
         return Math.max(

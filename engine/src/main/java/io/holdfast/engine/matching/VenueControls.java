@@ -89,6 +89,10 @@ public final class VenueControls {
         return state.hours.getNextChangeNs();
     }
 
+    public boolean isFirmBlocked(int sessionId) {
+        return state.policies.isFirmBlocked(sessionId);
+    }
+
     /** Blocking also cancels the firm's open orders. */
     public void setFirmBlocked(int firmId, boolean isBlocked) {
         state.firms.setBlocked(firmId, isBlocked);

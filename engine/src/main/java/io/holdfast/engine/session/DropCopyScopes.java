@@ -10,7 +10,8 @@ import io.holdfast.protocol.sbe.Flag;
 
 /**
  * Keeps the copies in a session's stream within its scope. A drop copy that holds copies cannot narrow or move its scope. It
- * can only be retired, by clearing {@code drop_copy}, which discards them. Both rules start with cluster version 4.
+ * can only be retired, by clearing {@code drop_copy}, which discards them. Both rules start with cluster version 4. From
+ * version 6, a session that moves to another firm discards its delivered reports likewise.
  */
 public final class DropCopyScopes {
     /** The session's last report index when it became a drop copy. */
@@ -26,7 +27,7 @@ public final class DropCopyScopes {
 
     private final LongTable rows;
 
-    /** One range for each retirement of a session, in rising order. */
+    /** One range for each retirement or move of a session. Their ends rise. */
     private final LongListPool discardedRanges;
 
     private final SessionDirectory directory;
@@ -43,6 +44,11 @@ public final class DropCopyScopes {
 
     /** Checks the new {@code definition} of an existing session, whose firm is {@code firm}. */
     public DefinitionConflict findConflict(int sessionId, DefineSessionDecoder definition, String firm) {
+        if (leavesReportsBehind(sessionId, definition, firm)
+                && (mayStillNumberReports(sessionId)
+                        || table.getDeliveredReportIndex(sessionId) < getLastOwnIndex(sessionId))) {
+            return DefinitionConflict.FIRM_WITH_REPORTS;
+        }
         if (!hasCopies(sessionId)) {
             return DefinitionConflict.NONE;
         }
@@ -61,18 +67,20 @@ public final class DropCopyScopes {
     }
 
     /** Must precede the directory's update with a {@code definition} that has no conflict. */
-    public void prepareRedefinition(int sessionId, DefineSessionDecoder definition) {
+    public void prepareRedefinition(int sessionId, DefineSessionDecoder definition, String firm) {
         long lastReportIndex = streams.getLastReportIndex(sessionId);
-        if (definition.dropCopy() != Flag.TRUE && hasCopies(sessionId)) {
+        boolean discardsAll = leavesReportsBehind(sessionId, definition, firm);
+        if (discardsAll || (definition.dropCopy() != Flag.TRUE && hasCopies(sessionId))) {
             if (table.getEpoch(sessionId) > 0) {
                 // A gateway that crashed may have sent these reports, so their numbers stay used.
                 table.rows.takeSeqNums(
                         sessionId, table.getNextOutboundSeqNum(sessionId) - table.getNextSeqNum(sessionId));
             }
             table.waiveReports(sessionId, lastReportIndex);
-            discardedRanges.appendElement(sessionId, rows.getValue(sessionId, LAST_OWN_INDEX));
+            discardedRanges.appendElement(sessionId, discardsAll ? 0 : rows.getValue(sessionId, LAST_OWN_INDEX));
             discardedRanges.appendElement(sessionId, lastReportIndex);
-        } else if (definition.dropCopy() == Flag.TRUE && !directory.isDropCopy(sessionId) && isActive()) {
+        }
+        if (definition.dropCopy() == Flag.TRUE && !directory.isDropCopy(sessionId) && isActive()) {
             rows.setValue(sessionId, LAST_OWN_INDEX, lastReportIndex);
         }
     }
@@ -85,6 +93,18 @@ public final class DropCopyScopes {
             }
         }
         return false;
+    }
+
+    /** A drop copy that keeps its copies either covers them in its new scope, or has a conflict. */
+    private boolean leavesReportsBehind(int sessionId, DefineSessionDecoder definition, String firm) {
+        return table.version.isAtLeast(ClusterVersion.V6)
+                && directory.findFirmId(firm) != directory.getFirmId(sessionId)
+                && streams.countReports(sessionId) > 0
+                && !(definition.dropCopy() == Flag.TRUE && hasCopies(sessionId));
+    }
+
+    private long getLastOwnIndex(int sessionId) {
+        return hasCopies(sessionId) ? rows.getValue(sessionId, LAST_OWN_INDEX) : streams.getLastReportIndex(sessionId);
     }
 
     private boolean hasCopies(int sessionId) {

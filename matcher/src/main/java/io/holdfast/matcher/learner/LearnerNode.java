@@ -143,6 +143,7 @@ public final class LearnerNode implements Agent {
                         environment.getClock(),
                         new History(environment),
                         credentials.keyring(),
+                        engine::getActiveVersion,
                         new GenerationRequests(environment, binding, new QuarantineRequests(quarantine, operators))));
         transport.listen(config.getLearner(id).getAdminBindAddress(), router);
         for (NodeId matcher : config.listNodes(NodeId.Kind.MATCHER)) {

@@ -211,6 +211,8 @@ final class Listings {
                 .nextOutboundSeqNum(summary.nextOutboundSeqNum())
                 .lastReportIndex(summary.lastReportIndex())
                 .deliveredReportIndex(summary.deliveredReportIndex())
+                .ownerLost(Messages.toFlag(
+                        summary.isLoggedOn() && !engine.getSessions().isServed(sessionId)))
                 .putDefinition(defineSession, 0, defineSession.capacity());
         return Messages.HEADER_LENGTH + sessionInfo.encodedLength();
     }

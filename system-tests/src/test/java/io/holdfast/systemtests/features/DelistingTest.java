@@ -48,13 +48,16 @@ class DelistingTest {
                 broker.expectResponse(formatStatus("A", symbol), "150=I|39=4");
                 expectListWithoutLastInstrument(cluster, broker);
                 assertThat(runCommand(cluster, "history", "commands").assertExitCode(0))
-                        .contains("merger", "delisted=true");
+                        .contains("merger", "delisted=true")
+                        .doesNotContain(symbol + ": halted -> continuous");
                 assertThat(runCommand(cluster, "apply-config", "--dry-run").assertExitCode(0))
                         .doesNotContain(symbol);
 
                 runCommand(cluster, "instruments", "adjust", symbol, "--set", "delisted=false")
                         .assertExitCode(0);
                 broker.expectMessage("35=f|326=2");
+                assertThat(runCommand(cluster, "apply-config", "--dry-run").assertExitCode(0))
+                        .doesNotContain(symbol);
                 runCommand(cluster, "instruments", "resume", symbol).assertExitCode(0);
                 broker.expectMessage("35=f|326=3");
                 broker.expectResponse(formatBuy("C", symbol, 5, "10"), "150=0");

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows docs/quarantine.md on processes in which a Java agent has planted defects. A start without it is a corrected build. */
 class QuarantineTest {
     private static final NodeId LEARNER = NodeId.ofLearner(0);
+    private static final String ISIN = "DE0007164600";
 
     @AutoClose
     private final TestCluster cluster = TestCluster.startWithLearners(3, 1, "", QuarantineTest::startDefectiveNodes);
@@ -100,10 +101,14 @@ class QuarantineTest {
             broker.expectResponse(formatCancel("RETRY", "BAD", symbol), "35=9|39=0|102=99");
             broker.expectResponse(formatCancel("ANOTHER", "GOOD", symbol), "150=4");
 
-            broker.sendMessage(formatBuy("HANGING", otherSymbol, DefectAgent.HANGING_QUANTITY, "5"));
+            runCommand(cluster, "instruments", "adjust", otherSymbol, "--set", "isin=" + ISIN)
+                    .assertExitCode(0);
+            broker.sendMessage(formatBuy("HANGING", "[N/A]", DefectAgent.HANGING_QUANTITY, "5") + "|22=4|48=" + ISIN);
             runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "HANGING"))
                     .assertExitCode(0);
             receiveOutcome(broker).assertFields("11=HANGING|150=8|103=99");
+            runCommand(cluster, "apply-config").assertExitCode(0);
+            broker.expectResponse(formatBuy("HALTED", otherSymbol, 10, "5"), "150=8|103=2");
             broker.expectResponse(formatBuy("LATER", cluster.allocateSymbol(), 10, "5"), "150=0");
 
             waitUntil("every node's return", () -> nodes.getStatus().isEveryNodeServing());
