@@ -6,12 +6,14 @@ import io.holdfast.consensus.raft.RaftConfig;
 import io.holdfast.consensus.raft.RaftLog;
 import io.holdfast.matcher.LogFactory;
 import io.holdfast.matcher.MatcherNode;
+import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Transport;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A machine that runs a {@link MatcherNode} on the Raft log. */
@@ -22,10 +24,17 @@ final class MatcherMember extends ClusterMember implements LogFactory {
     private ReplicatedLog log;
     private ObservedStateMachine stateMachine;
 
+    private UnaryOperator<MatcherOptions> optionsModifier = UnaryOperator.identity();
+
     MatcherMember(int index, ClusterPlan plan, Simulator simulator, RunReport report, Long2LongHashMap entryHashes) {
         super(NodeId.ofMatcher(index), plan, simulator, report);
         this.entryHashes = entryHashes;
         applyCost = new ApplyCost(simulator, node);
+    }
+
+    /** It applies from the next start on. */
+    void setOptionsModifier(UnaryOperator<MatcherOptions> modifier) {
+        optionsModifier = modifier;
     }
 
     /** See {@link ApplyCost}. It outlasts a restart. */
@@ -53,7 +62,8 @@ final class MatcherMember extends ClusterMember implements LogFactory {
 
     @Override
     Agent createAgent(Environment environment) {
-        matcher = new MatcherNode(getConfig(), id.index(), environment, plan.matcherOptions(), this);
+        matcher = new MatcherNode(
+                getConfig(), id.index(), environment, optionsModifier.apply(plan.matcherOptions()), this);
         addMetrics(matcher.getMetrics());
         return matcher;
     }

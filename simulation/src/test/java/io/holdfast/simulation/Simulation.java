@@ -86,6 +86,7 @@ final class Simulation {
         if (seed >= FIRST_BOOT_ID_SEED) {
             simulation.cluster.matchers.forEach(matcher -> matcher.node.enableBootId());
         }
+        HistoryReadSchedule.varyHistoryReads(simulation);
         if (QuarantineSchedule.isUsedBy(seed)) {
             QuarantineSchedule schedule = new QuarantineSchedule(simulation);
             simulation.runWithFaults(() -> {

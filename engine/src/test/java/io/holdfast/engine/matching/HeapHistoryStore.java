@@ -11,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps only the last few records "in memory". Reads complete in {@link #completeRead}, in random order. */
 final class HeapHistoryStore implements HistoryStore {
-    private static final int RECENT_RECORD_COUNT = 2;
-
     private final List<byte[]> records = new ArrayList<>();
     private final List<Runnable> pendingReads = new ArrayList<>();
     private final Random random = new Random(1);
     int readCount;
+    int recentRecordCount = 2;
 
     @Override
     public long appendRecord(DirectBuffer buffer, int offset, int length) {
@@ -28,7 +27,7 @@ final class HeapHistoryStore implements HistoryStore {
 
     @Override
     public byte @Nullable [] copyRecentRecord(long locator) {
-        return locator < records.size() - RECENT_RECORD_COUNT ? null : records.get((int) locator);
+        return locator < records.size() - recentRecordCount ? null : records.get((int) locator);
     }
 
     @Override

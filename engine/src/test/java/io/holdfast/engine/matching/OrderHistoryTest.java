@@ -13,6 +13,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,16 +41,18 @@ class OrderHistoryTest {
         MatchingFixture keeping = new MatchingFixture(LIMITS, ClusterVersion.V4);
         MatchingFixture evicting = new MatchingFixture(LIMITS, ClusterVersion.V4, HistoryConfig.SMALL);
         MatchingFixture restarting = new MatchingFixture(LIMITS, ClusterVersion.V4, HistoryConfig.SMALL);
+        MatchingFixture inMemory = new MatchingFixture(LIMITS, ClusterVersion.V4, HistoryConfig.SMALL);
+        inMemory.historyStore.recentRecordCount = Integer.MAX_VALUE;
         int activationStep = random.nextInt(2) * random.nextInt(STEP_COUNT / 4);
         boolean hasDeepBooks = random.nextInt(3) == 0;
         for (int step = 0; step < STEP_COUNT; step++) {
             Consumer<MatchingFixture> action = step == activationStep
                     ? fixture -> fixture.activateVersion(ClusterVersion.V5)
                     : drawAction(random, generator, hasDeepBooks, keeping.engine.getLastOrderId());
-            List.of(keeping, evicting, restarting).forEach(action);
+            List.of(keeping, evicting, restarting, inMemory).forEach(action);
             if (step > activationStep && step % 200 == 0) {
                 int level = Math.floorMod(seed + step / 200 * 5L, OrderHistory.MAX_EVICTION_LEVEL + 1);
-                List.of(evicting, restarting)
+                List.of(evicting, restarting, inMemory)
                         .forEach(fixture -> fixture.engine.getHistory().setEvictionLevel(level));
             }
             List<TestReport> expectedReports = keeping.takeReports();
@@ -67,8 +70,43 @@ class OrderHistoryTest {
         }
         assertThat(evicting.getChecksum()).isEqualTo(keeping.getChecksum());
         assertThat(restarting.historyStore.computeHashCode()).isEqualTo(evicting.historyStore.computeHashCode());
+        assertThat(inMemory.historyStore.computeHashCode()).isEqualTo(evicting.historyStore.computeHashCode());
         assertThat(evicting.historyStore.readCount).isPositive();
         assertThat(keeping.historyStore.getRecordCount()).isZero();
+    }
+
+    /** Two records hold the text X: the cancel of an earlier day, and an order of today. */
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.V5, ClusterVersion.V6})
+    void aCancelRestoresTheSameRecordsWhetherOrNotItWaits(int clusterVersion) {
+        MatchingFixture waiting = new MatchingFixture(LIMITS, clusterVersion, HistoryConfig.SMALL);
+        MatchingFixture inMemory = new MatchingFixture(LIMITS, clusterVersion, HistoryConfig.SMALL);
+        inMemory.historyStore.recentRecordCount = Integer.MAX_VALUE;
+        for (MatchingFixture fixture : List.of(waiting, inMemory)) {
+            fixture.submitRequests(createBuy(0, "GTC", 10, 5).withTimeInForce(TimeInForce.GOOD_TILL_CANCEL));
+            long lastOrderId = fixture.engine.getLastOrderId();
+            fixture.engine.closeDay();
+            fixture.finishBackgroundWork();
+            fixture.engine.getHistory().setEvictionLevel(0);
+            fixture.applyHeldRequest(createCancel(0, "X", "GTC"), 0, lastOrderId, 0, /* precedesClose= */ true);
+            submitUnfilledOrders(fixture, "BEFORE");
+            fixture.submitRequests(createBuy(0, "X", 10, 5).withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL));
+            fixture.engine.getHistory().setEvictionLevel(OrderHistory.MAX_EVICTION_LEVEL);
+            submitUnfilledOrders(fixture, "BETWEEN");
+            fixture.submitRequests(createCancel(0, "LATE", "X"));
+            submitUnfilledOrders(fixture, "AFTER");
+        }
+
+        assertThat(waiting.historyStore.readCount).isPositive();
+        assertThat(inMemory.historyStore.readCount).isZero();
+        assertThat(waiting.historyStore.computeHashCode()).isEqualTo(inMemory.historyStore.computeHashCode());
+    }
+
+    private static void submitUnfilledOrders(MatchingFixture fixture, String prefix) {
+        for (int count = 0; count < 40; count++) {
+            fixture.submitRequests(
+                    createBuy(0, prefix + count, 10, 5).withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL));
+        }
     }
 
     @Test

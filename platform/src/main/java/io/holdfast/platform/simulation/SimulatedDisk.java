@@ -65,6 +65,8 @@ public final class SimulatedDisk implements Disk {
     private long extraLatencyNs;
     private long maxUsableBytes = Long.MAX_VALUE;
     private long maxJitterNs;
+    private String slowWorkerPrefix = "";
+    private long maxWorkerJitterNs;
     private long syncCount;
     private boolean isFull;
 
@@ -268,8 +270,18 @@ public final class SimulatedDisk implements Disk {
         this.maxJitterNs = maxJitterNs;
     }
 
-    long sampleExtraLatencyNs(boolean isSyncExpected) {
-        return extraLatencyNs + (maxJitterNs == 0 || !isSyncExpected ? 0 : random.nextLong(maxJitterNs));
+    /** Adds a random time of up to {@code maxJitterNs} to each task of the workers whose names start with {@code namePrefix}. */
+    public void setWorkerJitter(String namePrefix, long maxJitterNs) {
+        slowWorkerPrefix = namePrefix;
+        maxWorkerJitterNs = maxJitterNs;
+    }
+
+    long sampleExtraLatencyNs(String workerName, boolean isSyncExpected) {
+        return extraLatencyNs
+                + (maxJitterNs == 0 || !isSyncExpected ? 0 : random.nextLong(maxJitterNs))
+                + (maxWorkerJitterNs == 0 || !workerName.startsWith(slowWorkerPrefix)
+                        ? 0
+                        : random.nextLong(maxWorkerJitterNs));
     }
 
     long getSyncCount() {

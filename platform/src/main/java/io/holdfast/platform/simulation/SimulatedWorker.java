@@ -43,7 +43,7 @@ final class SimulatedWorker implements Worker {
         if (!isScheduled && !tasks.isEmpty()) {
             isScheduled = true;
             long durationNs = simulator.sampleNs(simulator.getOptions().taskDelay())
-                    + disk.sampleExtraLatencyNs(hasLastTaskSynced);
+                    + disk.sampleExtraLatencyNs(name, hasLastTaskSynced);
             long endNs = process.getNode().getCpu().findRunnableTimeNs(simulator.getNowNs() + durationNs);
             simulator.schedule(endNs - simulator.getNowNs(), this::runNextTask);
         }

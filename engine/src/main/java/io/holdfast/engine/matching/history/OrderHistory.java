@@ -40,6 +40,11 @@ public final class OrderHistory {
 
     private @Nullable OrderEvictor evictor;
 
+    /** Whether the current request has set {@link #needsOrigClOrdId}, and waits for a block. */
+    private boolean isRequestWaiting;
+
+    private boolean needsOrigClOrdId;
+
     /** The local structures of one day's history. */
     private final class Day {
         final HistoryIndex index = new HistoryIndex(cacheMemory, config, tables, state.orderIds(), clOrdIdIndex);
@@ -121,17 +126,22 @@ public final class OrderHistory {
             return true;
         }
         int sessionId = request.sessionId;
-        return day.loader == null
-                && (!clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
-                        || day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))
-                && (!request.isAmendment()
-                        || request.hasOnlyOrderId()
-                        || isOrigClOrdIdResolved(request)
-                        || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
-                && (request.type == RequestType.STATUS
-                        || !request.origClOrdId.isEmpty()
-                        || restoreOrderId(request.orderId, sessionId))
-                && restoreOrderId(request.noticeOrderId, sessionId);
+        if (day.loader != null
+                || (clOrdIdIndex.mayHaveEvicted(request.clOrdIdLongHash)
+                        && !day.restorer.restoreClOrdId(sessionId, request.clOrdId, sessionId))) {
+            return false;
+        }
+        // A restored record changes isOrigClOrdIdResolved, so a retry must not evaluate it again.
+        if (!isRequestWaiting) {
+            needsOrigClOrdId = request.isAmendment() && !request.hasOnlyOrderId() && !isOrigClOrdIdResolved(request);
+        }
+        isRequestWaiting =
+                !((!needsOrigClOrdId || day.restorer.restoreClOrdId(sessionId, request.origClOrdId, sessionId))
+                        && (request.type == RequestType.STATUS
+                                || !request.origClOrdId.isEmpty()
+                                || restoreOrderId(request.orderId, sessionId))
+                        && restoreOrderId(request.noticeOrderId, sessionId));
+        return !isRequestWaiting;
     }
 
     /** The history can only add a reusable ClOrdID to one in the state, and a request in order looks for none if that leads to an order. */
