@@ -105,6 +105,11 @@ public final class Engine implements Agent {
         return lifecycle.getPipeline().previewEntry(index, buffer, offset, length);
     }
 
+    /** Bounds the segments that wait for their compression. Without a budget, {@link #applyEntry} never waits for that. */
+    public void setDiskBudget(long budgetBytes) {
+        lifecycle.setDiskBudget(budgetBytes);
+    }
+
     /** A load of a snapshot replaces it. Any thread may call this. */
     public RequestTracker getRequestTracker() {
         return lifecycle.getApplier().getTracker();

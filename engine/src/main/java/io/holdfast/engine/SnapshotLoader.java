@@ -5,6 +5,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.snapshot.ImageFile;
 import io.holdfast.engine.snapshot.SnapshotFiles;
 import io.holdfast.engine.snapshot.SnapshotReader;
+import io.holdfast.engine.store.RedundantSegments;
 import io.holdfast.engine.store.StagedSegmentVerifier;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.platform.CallbackTask;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +53,15 @@ final class SnapshotLoader {
         this.regionNames = regionNames;
     }
 
-    /** Changes no file unless the snapshot is intact. Without a snapshot, the files may be last copies, so they stay. */
+    /** Changes no file unless the snapshot is intact. Without a snapshot, the files that may be last copies stay. */
     void startLoad(List<FileExtent> snapshot, Worker mainWorker, List<Worker> partWorkers, Consumer<Result> onLoaded) {
         StateMemory memory = new StateMemory(allocator);
         if (snapshot.isEmpty()) {
-            mainWorker.submit(
-                    new ResultTask<>(() -> new Result(SnapshotCheck.INTACT, stateFactory.apply(memory)), onLoaded));
+            Supplier<Result> createEmptyState = () -> {
+                RedundantSegments.deleteFiles(disk, config.store(), snapshot);
+                return new Result(SnapshotCheck.INTACT, stateFactory.apply(memory));
+            };
+            mainWorker.submit(new ResultTask<>(createEmptyState, onLoaded));
         } else {
             new Load(snapshot, memory).startSteps(mainWorker, partWorkers, onLoaded);
         }
@@ -99,6 +104,7 @@ final class SnapshotLoader {
         EngineState state = stateFactory.apply(memory);
         state.store.recoverFiles(snapshot.subList(1, snapshot.size()));
         SnapshotFiles.deleteOtherFiles(disk, snapshot);
+        RedundantSegments.deleteFiles(disk, config.store(), snapshot);
         return new Result(SnapshotCheck.INTACT, state);
     }
 

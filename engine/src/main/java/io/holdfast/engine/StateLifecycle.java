@@ -160,6 +160,10 @@ final class StateLifecycle implements Agent {
         return repairer.doWork(nowNs) + segmentCompressor.doWork(nowNs);
     }
 
+    void setDiskBudget(long budgetBytes) {
+        segmentCompressor.setDiskBudget(budgetBytes);
+    }
+
     EngineState getState() {
         return state;
     }
@@ -376,7 +380,9 @@ final class StateLifecycle implements Agent {
     }
 
     private boolean isBackPressured() {
-        return state.store.isBackPressured() || (snapshotWriter != null && snapshotWriter.isBackPressured());
+        return state.store.isBackPressured()
+                || segmentCompressor.isBackPressured()
+                || (snapshotWriter != null && snapshotWriter.isBackPressured());
     }
 
     /** Passes through {@code workers} in turn, and runs {@code work} on the last. */

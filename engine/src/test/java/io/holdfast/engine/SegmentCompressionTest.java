@@ -10,6 +10,7 @@ import io.holdfast.platform.simulation.DiskFaults;
 import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.protocol.ClusterVersion;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** ReportRepairTest covers the damage and the download of compressed segments. */
@@ -137,6 +138,74 @@ class SegmentCompressionTest {
         assertThat(fixture.takeSnapshot()).contains(segment).anyMatch(file -> SegmentFormat.isCompressed(file.path()));
         assertThat(fixture.engine.getStorageCounters().reports().getUnrepairedCount())
                 .isOne();
+    }
+
+    @Test
+    void aReplayWaitsForTheCompression() {
+        activateCompression();
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        session.sendOrders(4 * ORDER_COUNT);
+        fixture.finishCompression();
+        int segmentCount = listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX).size();
+        long requiredBytes = getRequiredBytes();
+        fixture.restartEngine(EngineConfig.forSimulation());
+        assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+        fixture.engine.setDiskBudget(2 * requiredBytes);
+
+        int maxFileCount = 0;
+        for (int index = (int) fixture.engine.getAppliedIndex() + 1; index <= fixture.log.size(); ) {
+            UnsafeBuffer entry = new UnsafeBuffer(fixture.log.get(index - 1));
+            if (fixture.engine.applyEntry(index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity())) {
+                index++;
+            } else {
+                fixture.runFor(10_000);
+            }
+            maxFileCount =
+                    Math.max(maxFileCount, listFiles(SegmentFormat.PATH_PREFIX).size());
+        }
+
+        assertThat(segmentCount).isGreaterThan(40);
+        assertThat(maxFileCount).isLessThanOrEqualTo(8);
+        assertThat(session.readStoredReports()).hasSize(4 * ORDER_COUNT).isEqualTo(session.getReports());
+    }
+
+    @Test
+    void appliesEntriesOnASmallBudgetWhileTheCompressionFails() {
+        fixture.node
+                .getDisk()
+                .getFaults()
+                .failOperations(DiskFaults.PERSISTENT, "state/compression", DiskOperation.WRITE);
+        fixture.engine.setDiskBudget(SEGMENT_SIZE);
+        activateCompression();
+
+        session.sendOrders(ORDER_COUNT);
+
+        assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX)).isEmpty();
+        assertThat(session.readStoredReports()).hasSize(ORDER_COUNT);
+    }
+
+    @Test
+    void aStartDeletesOnlyTheUncompressedFilesThatHaveAnIntactCompressedOne() {
+        activateCompression();
+        session.sendOrders(ORDER_COUNT);
+        fixture.finishCompression();
+        List<FileExtent> compressedFiles = listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX).stream()
+                .map(path -> new FileExtent(path, 0))
+                .toList();
+        DiskFaults faults = fixture.node.getDisk().getFaults();
+        faults.failOperations(DiskFaults.PERSISTENT, "state/compression", DiskOperation.WRITE);
+        assertThat(fixture.restoreSnapshot(List.of())).isTrue();
+        fixture.replayLog();
+        fixture.finishCompression();
+        List<String> paths = listFiles(SegmentFormat.PATH_PREFIX);
+        assertThat(paths).hasSizeGreaterThanOrEqualTo(compressedFiles.size());
+        fixture.corruptFirstRecord(compressedFiles.get(2));
+
+        assertThat(fixture.restoreSnapshot(List.of())).isTrue();
+
+        assertThat(listFiles(SegmentFormat.PATH_PREFIX))
+                .filteredOn(path -> SegmentFormat.parseSegmentIndex(path) < compressedFiles.size())
+                .containsExactly(paths.get(2));
     }
 
     private void activateCompression() {

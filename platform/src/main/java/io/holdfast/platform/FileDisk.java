@@ -51,7 +51,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Path root;
     private final FileStore fileStore;
     private final FileChannel lockChannel;
-    private final FileReclaimer reclaimer = new FileReclaimer();
+    private final FileReclaimer reclaimer = new FileReclaimer(this::getUsableBytes);
     private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
     private @Nullable Set<OpenOption> directOptions;
 

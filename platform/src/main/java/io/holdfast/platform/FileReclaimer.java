@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +29,19 @@ final class FileReclaimer implements AutoCloseable {
     /** Each waiting file holds a descriptor. Further ones are freed at once. */
     private static final int MAX_WAITING_FILES = 256;
 
+    /** Below this free space, plus the unfreed bytes, a writer could fill the disk before the steps have freed them. */
+    private static final long MIN_USABLE_BYTES = 1 << 30;
+
+    private final LongSupplier usableBytes;
     private final Semaphore permits = new Semaphore(MAX_WAITING_FILES);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("file-reclaimer").daemon().factory());
     private final AtomicLong unfreedBytes = new AtomicLong();
     private volatile boolean isClosed;
+
+    FileReclaimer(LongSupplier usableBytes) {
+        this.usableBytes = usableBytes;
+    }
 
     /** Returns the bytes of deleted files that the file system still counts as used. */
     long getUnfreedBytes() {
@@ -69,16 +79,20 @@ final class FileReclaimer implements AutoCloseable {
                 || !Files.getAttribute(file, "unix:nlink").equals(1);
     }
 
+    private boolean isSpaceLow() {
+        return usableBytes.getAsLong() - unfreedBytes.get() < MIN_USABLE_BYTES;
+    }
+
     /** Each sync commits the freed blocks, which would otherwise gather until the file system's next commit. */
     private void shrinkFile(Path file, FileChannel channel, long initialSize) {
         long size = initialSize;
         try (channel) {
-            for (; size > STEP_BYTES && !isClosed; size -= STEP_BYTES) {
+            for (; size > STEP_BYTES && !isClosed && !isSpaceLow(); size -= STEP_BYTES) {
                 channel.truncate(size - STEP_BYTES).force(false);
                 unfreedBytes.addAndGet(-STEP_BYTES);
                 LockSupport.parkNanos(STEP_PAUSE_NS);
             }
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             LOG.debug("cannot shrink the deleted file {}, so it is freed at once", file, e);
         } finally {
             unfreedBytes.addAndGet(-size);

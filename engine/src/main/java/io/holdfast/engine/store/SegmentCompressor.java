@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces each full segment with a {@link CompressedSegment}, one at a time and in paced steps. A crash loses nothing: the
- * uncompressed file stays for as long as a snapshot lists it, and the log replay writes every later one again.
+ * uncompressed file stays for as long as a snapshot lists it, and the log replay writes every later one again. The disk budget
+ * counts segments at their compressed size, so the engine {@linkplain #isBackPressured waits} while too many are uncompressed.
  */
 public final class SegmentCompressor {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCompressor.class);
@@ -33,6 +34,12 @@ public final class SegmentCompressor {
 
     /** A snapshot is requested once this many segments have both files, or an eighth of all. */
     private static final int MIN_DUPLICATE_LIMIT = 4;
+
+    /** The backlog may take this fraction of the disk budget, which is half of what no firm's requests can use. */
+    private static final int BACKLOG_BUDGET_DIVISOR = 100;
+
+    /** A compression leaves this fraction of a segment free for the other writers. */
+    private static final int FREE_SPACE_DIVISOR = 8;
 
     private final Disk disk;
     private final StoreConfig config;
@@ -53,6 +60,14 @@ public final class SegmentCompressor {
 
     /** No segment below it is left to compress. */
     private long firstSegmentIndex;
+
+    /** The number of compressible segments at the last search. A further one ends a pause. */
+    private long searchedSegmentCount;
+
+    private long maxBacklogBytes = Long.MAX_VALUE;
+
+    /** The uncompressed bytes that are left from a time when no compression could run. The budget counts them in full. */
+    private long exemptBytes = Long.MAX_VALUE;
 
     // Only the worker uses these.
     private final SegmentScanner scanner;
@@ -94,21 +109,53 @@ public final class SegmentCompressor {
         store = newStore;
         compression = null;
         firstSegmentIndex = 0;
+        exemptBytes = Long.MAX_VALUE;
+    }
+
+    public void setDiskBudget(long budgetBytes) {
+        maxBacklogBytes = budgetBytes / BACKLOG_BUDGET_DIVISOR;
+    }
+
+    /** Never holds while no compression can run, because that may need a repair, a snapshot or free space. */
+    public boolean isBackPressured() {
+        return computeBacklogBytes() > maxBacklogBytes;
+    }
+
+    /** Returns by how much the uncompressed bytes exceed one segment, less the progress of the running compression. */
+    private long computeBacklogBytes() {
+        return compression == null
+                ? 0
+                : compression.owner.getSizes().getUnreplacedBytes()
+                        - exemptBytes
+                        - config.segmentSize()
+                        - (compression.compressedSize + compression.verifiedSize) / 2;
     }
 
     public int doWork(long nowNs) {
         if (store == null || isTaskRunning || firstSegmentIndex >= store.countCompressibleSegments()) {
             return 0;
         }
-        if (!pacer.isDue(nowNs)) {
+        long segmentCount = store.countCompressibleSegments();
+        boolean isUrgent = compression == null
+                ? segmentCount != searchedSegmentCount
+                : computeBacklogBytes() > maxBacklogBytes / 2;
+        if (!isUrgent && !pacer.isDue(nowNs)) {
             return 0;
         }
         if (compression == null) {
+            searchedSegmentCount = segmentCount;
             compression = findCompression(store, nowNs);
+            long laterBytes = store.getSegments().getEndPosition() - (segmentCount - 1) * config.segmentSize();
+            exemptBytes = compression == null
+                    ? Long.MAX_VALUE
+                    : Math.clamp(store.getSizes().getUnreplacedBytes() - laterBytes, 0, exemptBytes);
         }
         if (compression != null) {
             long byteCount = compression.prepareStep(nowNs);
-            pacer.onTransferred(byteCount / (store.countCompressibleSegments() - compression.segmentIndex), nowNs);
+            if (isUrgent) {
+                pacer.pause(0, nowNs);
+            }
+            pacer.onTransferred(byteCount / (segmentCount - compression.segmentIndex), nowNs);
             isTaskRunning = true;
             worker.submit(compression);
         }
@@ -167,6 +214,7 @@ public final class SegmentCompressor {
         private final ReportStore owner;
         private final long segmentIndex;
         private final FileExtent source;
+        private final long requiredFreeBytes;
         private long startNs;
         private long compressedSize;
         private long verifiedSize;
@@ -179,6 +227,9 @@ public final class SegmentCompressor {
             this.owner = owner;
             this.segmentIndex = segmentIndex;
             source = new FileExtent(SegmentFormat.getPath(segmentIndex), config.segmentSize());
+            requiredFreeBytes = Math.min(
+                    config.segmentSize(),
+                    owner.getSizes().estimateCompressedFileBytes() + config.segmentSize() / FREE_SPACE_DIVISOR);
         }
 
         /** Runs on the event loop, and returns the number of bytes that the next step reads. */
@@ -223,6 +274,7 @@ public final class SegmentCompressor {
                 }
                 hasFailed = true;
                 compression = null;
+                exemptBytes = Long.MAX_VALUE;
                 pacer.pause(RETRY_DELAY_NS, startNs);
             } else if (isSourceDamaged) {
                 compression = null;
@@ -241,8 +293,9 @@ public final class SegmentCompressor {
 
         private void compressSlices() {
             if (output == null) {
-                if (disk.getUsableBytes() < config.segmentSize()) {
-                    throw new UncheckedIOException(new IOException("less than one segment of disk space is free"));
+                if (disk.getUsableBytes() < requiredFreeBytes) {
+                    throw new UncheckedIOException(
+                            new IOException("less than " + requiredFreeBytes + " bytes of disk space are free"));
                 }
                 output = writer.startFile(TEMPORARY_PATH, segmentIndex);
             }

@@ -75,6 +75,16 @@ public final class StoreSizes {
         return Math.max(getFileBytes(), compressedBytes + reservedBytes);
     }
 
+    /** Returns the size of the live segments that are neither compressed nor compacted, the open one included. */
+    long getUnreplacedBytes() {
+        return getTotals().unreplacedBytes + getOpenLength();
+    }
+
+    /** Returns the expected size of the next compressed file. */
+    long estimateCompressedFileBytes() {
+        return (long) (segmentSize * findLatestRatio().orElse(ASSUMED_COMPRESSION_RATIO));
+    }
+
     /** Returns what a further byte of records like the latest ones adds to {@link #getRequiredBytes}. */
     public double estimateGrowthRatio() {
         return getRequiredBytes() >= getLiveBytes() ? 1 : findLatestRatio().orElse(1);

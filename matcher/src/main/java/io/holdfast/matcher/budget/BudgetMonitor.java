@@ -91,11 +91,10 @@ public final class BudgetMonitor {
         publisher = new QuotaPublisher(engine, proposer, gateways);
         evictions =
                 new EvictionController(engine, proposer, environment.getClock().getNanoTime());
-        diskProbe = new DiskBudgetProbe(
-                environment,
-                share,
-                diskBytes -> members.publishOwnBudget(
-                        new StorageSize(Math.min(memoryBudgetBytes, maxStateBytes), diskBytes)));
+        diskProbe = new DiskBudgetProbe(environment, share, diskBytes -> {
+            engine.setDiskBudget(diskBytes);
+            members.publishOwnBudget(new StorageSize(Math.min(memoryBudgetBytes, maxStateBytes), diskBytes));
+        });
     }
 
     /** Returns the handler of the peers' MatcherBudget messages. */

@@ -5,6 +5,7 @@ import io.holdfast.admin.History;
 import io.holdfast.admin.OperatorGuard;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.FeedSubscribers;
+import io.holdfast.config.HostShare;
 import io.holdfast.config.Metrics;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
@@ -97,6 +98,11 @@ public final class LearnerNode implements Agent {
                 environment,
                 options.engineConfig().withMaxClusterVersion(config.maxClusterVersion()),
                 new EngineEvents());
+        engine.setDiskBudget(new HostShare(
+                        /* matcherCount= */ 1,
+                        /* gatewayCount= */ 0,
+                        config.matcherSettings().storage())
+                .measureDiskBudget(environment.getDisk()));
         replica = new Replica(engine, new ReplicaEvents());
         replica.onRoleChanged(Role.FOLLOWER, 0);
         quarantine = new QuarantineGuard(environment, environment, config.getMembership(), engine, replica);
