@@ -89,12 +89,12 @@ class OrderHistoryTest {
             fixture.finishBackgroundWork();
             fixture.engine.getHistory().setEvictionLevel(0);
             fixture.applyHeldRequest(createCancel(0, "X", "GTC"), 0, lastOrderId, 0, /* precedesClose= */ true);
-            submitUnfilledOrders(fixture, "BEFORE");
+            submitUnfilledOrders(fixture, "BEFORE", 40);
             fixture.submitRequests(createBuy(0, "X", 10, 5).withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL));
             fixture.engine.getHistory().setEvictionLevel(OrderHistory.MAX_EVICTION_LEVEL);
-            submitUnfilledOrders(fixture, "BETWEEN");
+            submitUnfilledOrders(fixture, "BETWEEN", 200);
             fixture.submitRequests(createCancel(0, "LATE", "X"));
-            submitUnfilledOrders(fixture, "AFTER");
+            submitUnfilledOrders(fixture, "AFTER", 40);
         }
 
         assertThat(waiting.historyStore.readCount).isPositive();
@@ -102,8 +102,8 @@ class OrderHistoryTest {
         assertThat(waiting.historyStore.computeHashCode()).isEqualTo(inMemory.historyStore.computeHashCode());
     }
 
-    private static void submitUnfilledOrders(MatchingFixture fixture, String prefix) {
-        for (int count = 0; count < 40; count++) {
+    private static void submitUnfilledOrders(MatchingFixture fixture, String prefix, int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
             fixture.submitRequests(
                     createBuy(0, prefix + count, 10, 5).withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL));
         }
