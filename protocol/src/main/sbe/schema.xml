@@ -1009,6 +1009,7 @@
            description="By the command's clock. A lower bound for recoveryTimeNs of RecordDataLoss"/>
     <field name="reachedMatcherSet" id="3" type="int32" sinceVersion="4"
            description="One bit for each matcher that has answered the command, and whose log therefore counts"/>
+    <field name="minTerm" id="4" type="int64" sinceVersion="6" description="The first term of the recovered history"/>
   </sbe:message>
 
   <!-- States that the data directory of a matcher was not restored from a backup. -->

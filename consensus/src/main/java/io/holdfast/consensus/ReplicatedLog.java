@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog extends Agent, LinkHandler {
     int MAX_ENTRY_LENGTH = 256 * 1024;
     int NO_NODE = -1;
+
+    /** A forced recovery raises the term by more than this, and a log that is so many terms behind may precede one. */
+    long MIN_RECOVERY_TERM_STEP = 1_000_000;
+
     long NO_TIME = 0;
 
     /** The highest term that a gateway may report. Terms that rise from there cannot overflow. */
@@ -155,6 +159,12 @@ public interface ReplicatedLog extends Agent, LinkHandler {
      * @param reachedSet the members that the command has reached, whose logs this replica learns before it votes
      */
     void forceRecovery(int reachedSet);
+
+    /**
+     * Moves a recovering replica, or a leader that reaches no gateway, to {@code minTerm} unless it is there already. A
+     * leader steps down for that, so its successor must be asked to {@link #recordDataLoss}.
+     */
+    default void raiseRecoveryTerm(long minTerm) {}
 
     /** The members that get the same positive {@code commandId} record one loss. */
     default void forceRecovery(int reachedSet, long commandId) {

@@ -124,6 +124,11 @@ public record Generations(List<Long> matchers, long recovery, long survivedRecov
         return node.kind() == NodeId.Kind.MATCHER && own.survivedRecovery < recovery;
     }
 
+    /** Tells whether {@code other} has a later forced recovery, which was made without a replacement or retirement of these. */
+    public boolean conflictsWithRecoveryOf(Generations other) {
+        return other.recovery > Math.max(recovery, survivedRecovery) && !other.covers(this);
+    }
+
     private static Generations ofValues(List<Long> values) {
         return new Generations(values.subList(0, MAX_MATCHER_COUNT), values.get(MAX_MATCHER_COUNT), values.getLast());
     }

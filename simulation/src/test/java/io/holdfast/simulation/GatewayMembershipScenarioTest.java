@@ -9,6 +9,7 @@ import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,30 @@ class GatewayMembershipScenarioTest {
         setMembership(/* isRetired= */ true);
 
         assertThat(cluster.matchers.getFirst().getGauge("cluster_version")).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void bareMajorityWithoutGatewaysConfirmsOnlyAnAddition() {
+        cluster.omitLastGateway();
+        startCluster();
+        cluster.gateways.forEach(member -> member.node.kill());
+        cluster.findLeader().orElseThrow().node.kill();
+        simulator.runFor(SECOND_NS);
+        MatcherMember leader = cluster.findLeader().orElseThrow();
+        List<String> confirmedCommands = new ArrayList<>();
+
+        SimulatedOperator.setMembership(
+                simulator,
+                leader,
+                cluster.gateways.getFirst(),
+                /* isRetired= */ true,
+                () -> confirmedCommands.add("retire"));
+        simulator.runFor(SECOND_NS / 10);
+        SimulatedOperator.setMembership(
+                simulator, leader, gateway, /* isRetired= */ false, () -> confirmedCommands.add("add"));
+        simulator.runFor(SECOND_NS);
+
+        assertThat(confirmedCommands).containsExactly("add");
     }
 
     @Test

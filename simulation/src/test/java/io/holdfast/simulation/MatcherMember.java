@@ -18,7 +18,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** A machine that runs a {@link MatcherNode} on the Raft log. */
 final class MatcherMember extends ClusterMember implements LogFactory {
-    private final Long2LongHashMap entryHashes;
+    private Long2LongHashMap entryHashes;
     private final ApplyCost applyCost;
     private MatcherNode matcher;
     private ReplicatedLog log;
@@ -52,6 +52,11 @@ final class MatcherMember extends ClusterMember implements LogFactory {
 
     boolean isServing() {
         return hasState(NodeState.FOLLOWER) || hasState(NodeState.LEADER);
+    }
+
+    /** Declares that this disk holds a history that the cluster has lost, so later processes compare their entries with no other's. */
+    void separateHistory() {
+        entryHashes = new Long2LongHashMap(0);
     }
 
     @Override

@@ -71,9 +71,15 @@ final class SimulatedOperator implements Agent, LinkHandler {
     }
 
     static void forceRecovery(Simulator simulator, MatcherMember matcher, long operatorTimeNs, int reachedMatcherSet) {
+        forceRecovery(simulator, matcher, operatorTimeNs, reachedMatcherSet, /* minTerm= */ 0);
+    }
+
+    static void forceRecovery(
+            Simulator simulator, MatcherMember matcher, long operatorTimeNs, int reachedMatcherSet, long minTerm) {
         ForceRecoveryEncoder command = new ForceRecoveryEncoder()
                 .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
                 .reachedMatcherSet(reachedMatcherSet)
+                .minTerm(minTerm)
                 .operatorTimeNs(operatorTimeNs);
         sendMessage(simulator, matcher, new UnsafeBuffer(command.buffer(), 0, command.limit()));
     }

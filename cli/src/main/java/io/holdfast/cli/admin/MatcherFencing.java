@@ -107,9 +107,7 @@ final class MatcherFencing {
         int matcherSet = Membership.toSet(matchers);
         findLeaderWithout(matcherSet);
         // With an outdated cluster.toml, this command would not reach a replacement.
-        NodeId leader = waitForLeader(
-                sample -> (sample.healthyMatcherSet() & matcherSet) == 0,
-                "still replicates to one of " + Membership.formatSet(matcherSet));
+        NodeId leader = findLeaderDisconnectedFrom(matcherSet);
         matchers.forEach(matcher -> fenceMatcher(matcher, generation, leader));
         Polling.sleepFor(MAX_STATUS_AGE);
         if (!Polling.waitUntil(this::waitUntilQuorumHasCommits, CATCH_UP_TIMEOUT)) {
@@ -121,12 +119,30 @@ final class MatcherFencing {
         matchers.forEach(matcher -> fenceMatcher(matcher, generation + 1, leader));
     }
 
-    /** Fences the data directory of every unreachable matcher. A minority cannot serve, and so gives up no directory. */
-    void fenceAbsentMatchers() {
-        int reachableSet = Membership.toSet(reachableNodes);
-        if (!membership.isQuorum(reachableSet)) {
-            return;
+    /** Returns the member set of the matchers that {@link #fenceAbsentMatchers} fences. */
+    int getAbsentSet() {
+        return membership.getComplement(Membership.toSet(reachableNodes));
+    }
+
+    /** A forced minority would fence nobody, and would suspend a healthy venue once it reaches that again. */
+    void requireReachableQuorum() {
+        if (!membership.isQuorum(Membership.toSet(reachableNodes))) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "no majority is reachable: start " + Membership.formatSet(getAbsentSet())
+                            + ", on empty data directories if the disks are lost. Nothing was changed");
         }
+    }
+
+    /** Throws if the leader still replicates to one of {@code matcherSet}, and returns the leader otherwise. */
+    NodeId findLeaderDisconnectedFrom(int matcherSet) {
+        return waitForLeader(
+                sample -> (sample.healthyMatcherSet() & matcherSet) == 0,
+                "still replicates to one of " + Membership.formatSet(matcherSet));
+    }
+
+    /** Fences the data directory of every unreachable matcher. */
+    void fenceAbsentMatchers() {
         long generation = createGeneration();
         // Each survivor is marked before any hears of the recovery, which it would pass on to the others.
         Broadcast marks = storeOnQuorum(

@@ -1,6 +1,7 @@
 package io.holdfast.cli.admin;
 
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.NodeNames;
 import io.holdfast.control.Output.Row;
@@ -11,6 +12,7 @@ import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import java.time.Duration;
 import java.util.List;
@@ -142,9 +144,9 @@ public final class NodeAdminCommands {
             }
             // A leader that was stalled or not yet elected in the first attempt would otherwise make the command fail.
             if (namedMatcher == null
-                    && (tryRecordLossThroughLeader(client, 1)
+                    && (tryRecoverThroughLeader(file, client)
                             || (client.queryMatchers().findLeader().isPresent()
-                                    && tryRecordLossThroughLeader(client, 1)))) {
+                                    && tryRecoverThroughLeader(file, client)))) {
                 return;
             }
             Recovery recovery = recoverCluster(file, client, namedMatcher, RECOVERY_TIMEOUT);
@@ -161,28 +163,97 @@ public final class NodeAdminCommands {
         private static Recovery recoverCluster(
                 ClusterFile file, OperatorClient client, @Nullable NodeId namedMatcher, Duration timeout) {
             ClusterStatus status = queryLeaderlessCluster(client);
-            List<NodeId> matchers = namedMatcher == null ? listRecoveringMatchers(status) : List.of(namedMatcher);
+            List<NodeId> matchers = namedMatcher == null
+                    ? listRecoveringMatchers(status)
+                    : List.of(requireRecovering(status.getNode(namedMatcher)));
             Membership membership = file.config().getMembership();
-            new MatcherFencing(client, membership, status).fenceAbsentMatchers();
-            Broadcast broadcast = forceMatchers(client, matchers, status);
-            boolean isMajorityForced = membership.isQuorum(Membership.toSet(broadcast.confirmedNodes()));
-            // The first matchers can elect a leader, after which the last one is no longer recovering.
-            if (!isMajorityForced) {
-                broadcast.checkFailures();
+            MatcherFencing fencing = new MatcherFencing(client, membership, status);
+            fencing.requireReachableQuorum();
+            try {
+                fencing.fenceAbsentMatchers();
+                Broadcast broadcast = forceMatchers(client, matchers, status, createRecoveryTerm(status));
+                boolean isMajorityForced = membership.isQuorum(Membership.toSet(broadcast.confirmedNodes()));
+                // The first matchers can elect a leader, after which the last one is no longer recovering.
+                if (!isMajorityForced) {
+                    broadcast.checkFailures();
+                }
+                return new Recovery(
+                        broadcast, waitForRecovery(client, broadcast, isMajorityForced ? timeout : MINORITY_TIMEOUT));
+            } catch (CommandException e) {
+                throw fencing.getAbsentSet() == 0
+                        ? e
+                        : appendEffect(
+                                e,
+                                "The command may have fenced " + Membership.formatSet(fencing.getAbsentSet())
+                                        + ": keep those data directories");
             }
-            return new Recovery(
-                    broadcast, waitForRecovery(client, broadcast, isMajorityForced ? timeout : MINORITY_TIMEOUT));
+        }
+
+        private static NodeId requireRecovering(NodeStatus matcher) {
+            if (matcher.state() != NodeState.RECOVERING) {
+                throw new CommandException(
+                        matcher.state() == null ? CommandException.UNAVAILABLE : CommandException.REFUSED,
+                        "the state of " + matcher.node() + " is " + matcher.getStateName()
+                                + ", expected recovering; restart it first. Nothing was changed");
+            }
+            return matcher.node();
+        }
+
+        /** The exit code REFUSED would state that nothing was changed. */
+        private static CommandException appendEffect(CommandException failure, String effect) {
+            return new CommandException(
+                    failure.getExitCode() == CommandException.REFUSED
+                            ? CommandException.UNAVAILABLE
+                            : failure.getExitCode(),
+                    failure.getMessage() + ". " + effect);
+        }
+
+        /** The time exceeds the terms that only lost disks know, also those of an earlier recovery from the same copy. */
+        private static long createRecoveryTerm(ClusterStatus status) {
+            return Math.max(
+                    TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+                    status.getTerm() + 2 * ReplicatedLog.MIN_RECOVERY_TERM_STEP);
         }
 
         /** Old disks elect a leader by themselves once the gateways that contradicted them are stopped. */
-        private boolean tryRecordLossThroughLeader(OperatorClient client, int attemptCount) {
-            ClusterStatus status =
-                    ClusterStatus.waitForElection(() -> client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT));
-            NodeStatus leader = status.findLeader().orElse(null);
-            if (leader == null || status.listGateways().stream().anyMatch(gateway -> gateway.state() != null)) {
+        private boolean tryRecoverThroughLeader(ClusterFile file, OperatorClient client) {
+            ClusterStatus status = findLeaderWithoutGateways(client).orElse(null);
+            if (status == null) {
                 return false;
             }
-            Broadcast broadcast = forceMatchers(client, List.of(leader.node()), status);
+            ClusterStatus matchers = new ClusterStatus(
+                    status.nodes().stream().filter(NodeStatus::isMatcher).toList());
+            MatcherFencing fencing = new MatcherFencing(client, file.config().getMembership(), matchers);
+            fencing.requireReachableQuorum();
+            fencing.findLeaderDisconnectedFrom(fencing.getAbsentSet());
+            // Only the leader knows whether it reaches a gateway, so the fence follows its record of the loss.
+            Recovery recovery = recordLossThroughLeader(client, status, createRecoveryTerm(status), 1);
+            try {
+                fencing.fenceAbsentMatchers();
+            } catch (CommandException e) {
+                throw appendEffect(
+                        e, "The loss is recorded, but the absent matchers may not be fenced: repeat the command");
+            }
+            // The fence closes the links between the matchers.
+            ClusterStatus.waitForElection(client::queryMatchers);
+            output.printResult(
+                    "Recorded the loss through " + recovery.broadcast.describeNodes() + ": " + recovery.note + ".",
+                    recovery.broadcast.toRow().addValue("note", recovery.note));
+            return true;
+        }
+
+        private static Optional<ClusterStatus> findLeaderWithoutGateways(OperatorClient client) {
+            return Optional.of(
+                            ClusterStatus.waitForElection(() -> client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT)))
+                    .filter(status -> status.findLeader().isPresent()
+                            && status.listGateways().stream().allMatch(gateway -> gateway.state() == null));
+        }
+
+        /** A leader below {@code minTerm} only moves to that term, and the next attempt records the loss. */
+        private static Recovery recordLossThroughLeader(
+                OperatorClient client, ClusterStatus status, long minTerm, int attemptCount) {
+            NodeStatus leader = status.findLeader().orElseThrow();
+            Broadcast broadcast = forceMatchers(client, List.of(leader.node()), status, minTerm);
             // The disks may be a copy from before the `resume` of an earlier recovery. A repeated command changes no
             // note.
             Predicate<NodeStatus> hasNewNote = sample ->
@@ -194,24 +265,24 @@ public final class NodeAdminCommands {
                     Duration.ofSeconds(10));
             if (lastLeader.term() != leader.term() && (leader.hasSuspensionNote() || !lastLeader.hasSuspensionNote())) {
                 // The leader change may have dropped the record.
-                if (attemptCount == MAX_ATTEMPT_COUNT) {
+                Optional<ClusterStatus> nextStatus = findLeaderWithoutGateways(client);
+                if (attemptCount == MAX_ATTEMPT_COUNT || nextStatus.isEmpty()) {
                     throw new CommandException(
                             CommandException.UNAVAILABLE,
                             "the leader changed in " + attemptCount
                                     + " attempts to record the loss; repeat the command");
                 }
-                return tryRecordLossThroughLeader(client, attemptCount + 1);
+                return recordLossThroughLeader(client, nextStatus.get(), minTerm, attemptCount + 1);
             }
             broadcast.checkFailures();
+            // The note of a leader that has kept its term is that of an earlier recovery.
             String note = findSuspensionNote(lastLeader)
+                    .filter(_ -> lastLeader.term() >= minTerm || leader.maxVersion() < ClusterVersion.V6)
                     .orElseThrow(
                             () -> new CommandException(
                                     CommandException.REFUSED,
                                     "the cluster has a leader, which has recorded no loss; it does so only while it reaches no gateway"));
-            output.printResult(
-                    "Recorded the loss through " + leader.node() + ": " + note + ".",
-                    broadcast.toRow().addValue("note", note));
-            return true;
+            return new Recovery(broadcast, note);
         }
 
         private static Optional<String> findSuspensionNote(NodeStatus leader) {
@@ -222,13 +293,14 @@ public final class NodeAdminCommands {
                     .map(note -> note.replaceFirst("; .*", ""));
         }
 
-        private static Broadcast forceMatchers(OperatorClient client, List<NodeId> matchers, ClusterStatus status) {
+        private static Broadcast forceMatchers(
+                OperatorClient client, List<NodeId> matchers, ClusterStatus status, long minTerm) {
             int reachedMatcherSet = Membership.toSet(status.listReachableNodes());
             return Broadcast.sendToNodes(
                     client,
                     matchers,
                     Requests.createForceRecovery(
-                            reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())));
+                            reachedMatcherSet, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()), minTerm));
         }
 
         private static String waitForRecovery(OperatorClient client, Broadcast broadcast, Duration timeout) {

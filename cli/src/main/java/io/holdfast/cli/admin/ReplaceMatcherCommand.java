@@ -30,6 +30,11 @@ public final class ReplaceMatcherCommand extends AdminCommand {
     @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host, or the same one.")
     private String host = "";
 
+    @Option(
+            names = "--announce",
+            description = "Fence nothing, and only tell the nodes the address of a replacement that already runs.")
+    private boolean isAnnouncement;
+
     @Mixin
     private final SiteOption site = new SiteOption();
 
@@ -46,9 +51,15 @@ public final class ReplaceMatcherCommand extends AdminCommand {
         ClusterStatus status = client.getStatus(OperatorClient.STOPPED_NODE_TIMEOUT);
         MatcherFencing fencing = new MatcherFencing(client, membership, status);
         MatcherConfig current = file.config().matchers().get(matcher.index());
-        // A repeated command finds the replacement, and only tells its address to the nodes that missed it.
-        OptionalLong runningGeneration =
-                current.host().equals(host) ? fencing.findRunningGeneration(matcher) : OptionalLong.empty();
+        OptionalLong runningGeneration = isAnnouncement && current.host().equals(host)
+                ? fencing.findRunningGeneration(matcher)
+                : OptionalLong.empty();
+        if (isAnnouncement && runningGeneration.isEmpty()) {
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    "--announce needs the latest replacement of " + matcher + " to run on " + host
+                            + ", and that host in " + file.path() + ". Nothing was changed");
+        }
         if (runningGeneration.isEmpty() && status.getNode(matcher).state() != null) {
             throw new CommandException(CommandException.REFUSED, matcher + " is still running; stop it first");
         }
@@ -72,15 +83,16 @@ public final class ReplaceMatcherCommand extends AdminCommand {
                 .map(node -> node.node().toString())
                 .toList();
         output.printResult(
-                "Fenced the old " + matcher + ", rewrote " + file.path() + " and told " + broadcast.describeNodes()
-                        + ". Copy the file to every host"
-                        + (runningGeneration.isPresent()
-                                ? ". The replacement is already running."
-                                : ", then start " + matcher + " on " + host
+                (isAnnouncement
+                                ? "Told " + broadcast.describeNodes() + " the address of " + matcher
+                                        + ". The replacement is already running."
+                                : "Fenced the old " + matcher + ", rewrote " + file.path() + " and told "
+                                        + broadcast.describeNodes()
+                                        + ". Copy the file to every host, then start " + matcher + " on " + host
                                         + " with that file and an empty data directory.")
                         + (absentNames.isEmpty()
                                 ? ""
-                                : " Start these unreachable nodes with the new file, or repeat this command while the replacement runs, once they answer: "
+                                : " Start these unreachable nodes with the new file, or repeat this command with --announce while the replacement runs, once they answer: "
                                         + String.join(", ", absentNames)),
                 broadcast
                         .toRow()

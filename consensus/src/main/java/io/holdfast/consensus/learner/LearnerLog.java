@@ -49,6 +49,9 @@ public final class LearnerLog implements Agent, LinkHandler {
     /** A snapshot slows the engine, so it waits for the end of a peak. The limit bounds the log, and the replay after a restart. */
     private static final long MAX_SNAPSHOT_DELAY_NS = 60_000_000_000L;
 
+    /** How long a learner that has missed a forced recovery waits for a voter whose log reaches back to its own. */
+    private static final long VERIFICATION_TIMEOUT_NS = 5_000_000_000L;
+
     /**
      * The identity and the limits of one learner.
      *
@@ -79,6 +82,7 @@ public final class LearnerLog implements Agent, LinkHandler {
     private int subscribedMember = ReplicatedLog.NO_NODE;
     private boolean isEngineBusy;
     private long snapshotDueSinceNs;
+    private long verificationDeadlineNs = Long.MAX_VALUE;
 
     /** Recovers the log from disk, which blocks. The owner dials every voter with this handler. */
     public LearnerLog(Config config, Environment environment, StateMachine stateMachine) {
@@ -229,11 +233,8 @@ public final class LearnerLog implements Agent, LinkHandler {
                         new SnapshotRefusalDecoder()
                                 .wrapAndApplyHeader(message, 0, header)
                                 .transferId());
-            case SnapshotOfferDecoder.TEMPLATE_ID -> {
-                SnapshotOfferDecoder offer = new SnapshotOfferDecoder().wrapAndApplyHeader(message, 0, header);
-                observeTerm(offer.term());
-                installer.onOffer(member, offer.transferId(), message, offer.limit(), nowNs);
-            }
+            case SnapshotOfferDecoder.TEMPLATE_ID ->
+                onOffer(member, new SnapshotOfferDecoder().wrapAndApplyHeader(message, 0, header), message, nowNs);
             case ChunkDecoder.TEMPLATE_ID -> {
                 ChunkDecoder chunk = new ChunkDecoder().wrapAndApplyHeader(message, 0, header);
                 installer.onChunk(member, chunk, message, chunk.limit(), length - chunk.limit(), nowNs);
@@ -287,11 +288,36 @@ public final class LearnerLog implements Agent, LinkHandler {
         }
     }
 
+    /** A snapshot does not show whether a forced recovery kept this log's entries, and would replace their last copy. */
+    private void onOffer(int member, SnapshotOfferDecoder offer, DirectBuffer message, long nowNs) {
+        if (!hasMissedRecovery(offer.term())) {
+            observeTerm(offer.term());
+            installer.onOffer(member, offer.transferId(), message, offer.limit(), nowNs);
+            return;
+        }
+        installer.onRefusal(member, offer.transferId());
+        verificationDeadlineNs = Math.min(verificationDeadlineNs, nowNs + VERIFICATION_TIMEOUT_NS);
+        if (nowNs >= verificationDeadlineNs) {
+            environment.stopNode(
+                    "this learner has missed a forced recovery, and no matcher's log reaches back to its entry "
+                            + log.getLastIndex()
+                            + ": the cluster may have lost entries that it holds. Keep a copy of the data directory and start on an empty one");
+        }
+    }
+
+    /** The stored term passes a forced recovery only once an entry of the recovered history has continued this log. */
+    private boolean hasMissedRecovery(long voterTerm) {
+        long ownTerm = Math.max(log.getHardState().term(), log.getLastTerm());
+        return log.getLastIndex() > 0 && voterTerm - ownTerm > ReplicatedLog.MIN_RECOVERY_TERM_STEP;
+    }
+
     private boolean onUpdate(int member, DirectBuffer message, long nowNs) {
         if (!checkEntry(member, update.confirmableIndex(), update.confirmableTerm())) {
             return true;
         }
-        observeTerm(update.confirmableTerm());
+        if (!hasMissedRecovery(update.confirmableTerm())) {
+            observeTerm(update.confirmableTerm());
+        }
         selector.onUpdate(member, update.confirmableIndex(), update.baseIndex(), update.rank());
         if (update.limit() < message.capacity() && !log.isSuspended() && !storeEntries(member, message, nowNs)) {
             return false;
@@ -324,13 +350,17 @@ public final class LearnerLog implements Agent, LinkHandler {
             if (!checkEntry(member, index, term)) {
                 return true;
             }
-            if (index > log.getLastIndex()
-                    && !log.append(
-                            term,
-                            Entries.getTimestampNs(message, offset),
-                            message,
-                            offset + Entries.HEADER_LENGTH,
-                            Entries.getPayloadLength(message, offset))) {
+            if (index <= log.getLastIndex()) {
+                continue;
+            }
+            observeTerm(update.confirmableTerm());
+            verificationDeadlineNs = Long.MAX_VALUE;
+            if (!log.append(
+                    term,
+                    Entries.getTimestampNs(message, offset),
+                    message,
+                    offset + Entries.HEADER_LENGTH,
+                    Entries.getPayloadLength(message, offset))) {
                 return false;
             }
         }

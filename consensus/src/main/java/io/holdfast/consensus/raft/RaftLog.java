@@ -354,8 +354,16 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void raiseRecoveryTerm(long minTerm) {
+        if (minTerm > replica.getTerm() && (gate.isClosed() || isLeaderWithoutClients())) {
+            replica.observeFence(minTerm);
+            publishRole();
+        }
+    }
+
+    @Override
     public void recordDataLoss(long lastClientEntryTimeNs) {
-        if (leader.isEstablished() && replica.clientCount == 0) {
+        if (isLeaderWithoutClients()) {
             leader.recordLoss(lastClientEntryTimeNs);
         }
     }
@@ -486,6 +494,10 @@ public final class RaftLog implements ReplicatedLog {
             outbox.setLink(link.getPeer().index(), null);
             resetMember(link.getPeer().index());
         }
+    }
+
+    private boolean isLeaderWithoutClients() {
+        return leader.isEstablished() && replica.clientCount == 0;
     }
 
     private boolean requestTransfer(int targetIndex, long nowNs) {

@@ -3,6 +3,7 @@ package io.holdfast.consensus.raft;
 import static io.holdfast.consensus.raft.SimulatedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import java.util.List;
@@ -192,6 +193,59 @@ class LearnerLogTest {
         cluster.waitUntil("the learner's stop", () -> !learner.node.isRunning());
         assertThat(learner.node.getStopReason().orElseThrow())
                 .contains("the cluster has lost entries that this learner holds");
+    }
+
+    @Test
+    void keepsItsLogIfItMissedForcedRecoveryAndOnlySnapshotsRemain() {
+        startCluster(3);
+        learner.node.kill();
+        long lastIndex = learner.log.getDurableIndex();
+        raiseLeaderTerm();
+        cluster.runFor(3000 * MS);
+
+        learner.node.start();
+        cluster.runFor(6000 * MS);
+
+        assertThat(learner.node.getStopReason().orElseThrow()).contains("has missed a forced recovery");
+        assertThat(learner.log.getDurableIndex()).isBetween(lastIndex, lastIndex + 100);
+    }
+
+    @Test
+    void downloadsSnapshotAfterItHasFollowedForcedRecovery() {
+        startCluster(3);
+        raiseLeaderTerm();
+        cluster.runFor(200 * MS);
+        learner.waitUntilCurrent();
+        learner.node.kill();
+        cluster.runFor(3000 * MS);
+
+        learner.node.start();
+
+        learner.waitUntilCurrent();
+    }
+
+    @Test
+    void startsOnEmptyDiskAfterForcedRecovery() {
+        startCluster(3);
+        learner.node.kill();
+        raiseLeaderTerm();
+        cluster.runFor(3000 * MS);
+
+        learner.node.getDisk().wipe();
+        learner.node.start();
+
+        learner.waitUntilCurrent();
+    }
+
+    private void raiseLeaderTerm() {
+        long minTerm = 2 * ReplicatedLog.MIN_RECOVERY_TERM_STEP;
+        int leader = cluster.findLeader();
+        cluster.getNode(leader).execute(() -> {
+            cluster.getLog(leader).setReachableClientCount(0);
+            cluster.getLog(leader).raiseRecoveryTerm(minTerm);
+        });
+        cluster.waitUntil(
+                "a commit in the new term", () -> cluster.getLog(leader).getCommitTerm() > minTerm);
     }
 
     private static LongStream listSeeds() {

@@ -193,12 +193,13 @@ public final class Requests {
                 .limit());
     }
 
-    public static NodeRequest createForceRecovery(int reachedMatcherSet, long operatorTimeNs) {
+    public static NodeRequest createForceRecovery(int reachedMatcherSet, long operatorTimeNs, long minTerm) {
         return commandId -> encodeMessage((buffer, header) -> new ForceRecoveryEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .operatorTimeNs(operatorTimeNs)
                 .reachedMatcherSet(reachedMatcherSet)
+                .minTerm(minTerm)
                 .limit());
     }
 

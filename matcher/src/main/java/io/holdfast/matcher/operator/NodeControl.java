@@ -61,8 +61,8 @@ public final class NodeControl {
         return CommandOutcome.OK;
     }
 
-    /** Both arguments are negative for the command of an earlier release. */
-    CommandOutcome forceRecovery(int reachedMatcherSet, long operatorTimeNs) {
+    /** An argument is negative if the command is of a release that lacks it. */
+    CommandOutcome forceRecovery(int reachedMatcherSet, long operatorTimeNs, long minTerm) {
         if (replica.getRole() != Role.RECOVERING && !(replica.isLeader() && reachedMatcherSet > 0)) {
             return CommandOutcome.CONFLICT;
         }
@@ -70,6 +70,7 @@ public final class NodeControl {
         long lastGatewayEntryTimeNs = replica.getLastGatewayEntryTimeNs();
         log.executeCommand(replicatedLog -> {
             log.getEngineProxy().setMinRecoveryTimeNs(operatorTimeNs);
+            replicatedLog.raiseRecoveryTerm(minTerm);
             replicatedLog.forceRecovery(Math.max(0, reachedMatcherSet), operatorTimeNs);
             replicatedLog.recordDataLoss(lastGatewayEntryTimeNs);
         });

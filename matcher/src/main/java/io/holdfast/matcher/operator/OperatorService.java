@@ -273,7 +273,10 @@ public final class OperatorService implements LinkHandler {
                 OperatorReplies.sendResult(
                         link,
                         forceRecovery.wrapAndApplyHeader(buffer, offset, header).commandId(),
-                        control.forceRecovery(forceRecovery.reachedMatcherSet(), forceRecovery.operatorTimeNs()));
+                        control.forceRecovery(
+                                forceRecovery.reachedMatcherSet(),
+                                forceRecovery.operatorTimeNs(),
+                                forceRecovery.minTerm()));
             case TakeSnapshotDecoder.TEMPLATE_ID ->
                 OperatorReplies.sendResult(
                         link,

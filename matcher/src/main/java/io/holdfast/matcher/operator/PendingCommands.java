@@ -4,14 +4,18 @@ import io.holdfast.admin.OperatorReplies;
 import io.holdfast.matcher.channel.LogProxy;
 import io.holdfast.matcher.replica.Proposer;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.CommandOutcome;
+import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OperatorCommandDecoder;
 import io.holdfast.protocol.sbe.OperatorCommandEncoder;
+import io.holdfast.protocol.sbe.SetGatewayMembershipDecoder;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,13 +27,13 @@ final class PendingCommands {
     /** Bounds the commands in one entry, which every replica applies in one step. */
     private static final int MAX_COMMANDS_PER_ENTRY = 16;
 
-    private record PendingCommand(Link link, long operatorCommandId, long term) {}
+    private record PendingCommand(Link link, long operatorCommandId, long term, boolean needsWitness) {}
 
     private record Result(PendingCommand command, CommandOutcome outcome, long affectedCount, long logIndex) {}
 
     private final Map<Long, PendingCommand> commandsById = new LinkedHashMap<>();
     private final OperatorCommandEncoder encoder = new OperatorCommandEncoder();
-    private final Queue<Result> results = new ArrayDeque<>();
+    private final Deque<Result> results = new ArrayDeque<>();
     private final LogProxy log;
     private final Proposer proposer;
     private long nextCommandId;
@@ -65,15 +69,22 @@ final class PendingCommands {
             return false;
         }
         entryCommandCount++;
-        commandsById.put(nextCommandId++, new PendingCommand(link, request.commandId(), term));
+        commandsById.put(
+                nextCommandId++, new PendingCommand(link, request.commandId(), term, !isGatewayAddition(payload)));
         return true;
     }
 
     void onCommandApplied(long commandId, CommandOutcome outcome, long affectedCount) {
         PendingCommand command = commandsById.remove(commandId);
-        if (command != null) {
+        if (command == null) {
+            return;
+        }
+        if (command.needsWitness()) {
             results.add(new Result(
                     command, outcome, affectedCount, outcome == CommandOutcome.OK ? log.getCommitIndex() : 0));
+        } else {
+            // The earlier results may wait for the gateway that this command adds.
+            results.addFirst(new Result(command, outcome, affectedCount, /* logIndex= */ 0));
         }
     }
 
@@ -107,5 +118,17 @@ final class PendingCommands {
             command.link().close(reason);
         }
         commandsById.clear();
+    }
+
+    /**
+     * A bare majority without a gateway can confirm nothing until one is added. The loss of that entry does no harm, because
+     * cluster.toml and the gateway itself announce the addition too.
+     */
+    private static boolean isGatewayAddition(DirectBuffer payload) {
+        return Messages.getTemplateId(payload, 0) == SetGatewayMembershipDecoder.TEMPLATE_ID
+                && new SetGatewayMembershipDecoder()
+                                .wrapAndApplyHeader(payload, 0, new MessageHeaderDecoder())
+                                .retiredRaw()
+                        != Flag.TRUE.value();
     }
 }

@@ -11,9 +11,11 @@ import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class ClusterBinding implements PeerFilter {
 
     private final Generations[] matcherGenerations;
     private final GenerationFence fence;
+    private final GenerationConflicts conflicts;
     private final List<Runnable> durabilityCallbacks = new ArrayList<>();
     private Generations durableGenerations;
     private FormatIds ids;
@@ -66,6 +69,7 @@ public final class ClusterBinding implements PeerFilter {
         Arrays.fill(matcherGenerations, Generations.INITIAL);
         durableGenerations = directory.getGenerations();
         fence = new GenerationFence(environment, nodeId, durableGenerations, ids.coversMajority(), this::storeIdentity);
+        conflicts = new GenerationConflicts(environment, nodeId, matcherIds.length);
     }
 
     @Override
@@ -131,10 +135,16 @@ public final class ClusterBinding implements PeerFilter {
             stopIfMajorityIsForeign();
             return Verdict.REFUSE;
         }
-        // A matcher does not believe a gateway's generations, so a gateway is no witness for one that lacks them.
-        if (isFenced(peer, peerIds, peerGenerations)
-                || (isMatcher(peer) && !isMatcher(nodeId) && !peerGenerations.covers(getGenerations()))) {
-            return Verdict.OUTDATED;
+        if (isMatcher(peer) && peer.index() < matcherIds.length) {
+            if (isExcluded(peer.index(), getGenerations())) {
+                conflicts.onPeerExcluded(peer, getGenerations(), matcherGenerations[peer.index()]);
+                return Verdict.OUTDATED;
+            }
+            // A matcher does not believe a gateway's generations, so a gateway is no witness for one that lacks them.
+            if (!isMatcher(nodeId) && !peerGenerations.covers(getGenerations())) {
+                return Verdict.OUTDATED;
+            }
+            conflicts.onPeerAccepted(peer);
         }
         // No log entry may be durable before the binding is. A gateway must serve even while its disk fails.
         return (durableIds.coversMajority() && areGenerationsDurable()) || !isMatcher(nodeId)
@@ -145,6 +155,15 @@ public final class ClusterBinding implements PeerFilter {
     private boolean isFenced(NodeId peer, FormatIds peerIds, Generations peerGenerations) {
         return getGenerations().isReplaced(peer, peerGenerations)
                 || (peerIds.coversMajority() && getGenerations().hasMissedRecovery(peer, peerGenerations));
+    }
+
+    /** Tells whether a node that holds {@code own} takes nothing from what a matcher last presented. */
+    private boolean isExcluded(int matcherIndex, Generations own) {
+        NodeId matcher = NodeId.ofMatcher(matcherIndex);
+        Generations presented = matcherGenerations[matcherIndex];
+        return own.isReplaced(matcher, presented)
+                || (matcherIds[matcherIndex].coversMajority() && own.hasMissedRecovery(matcher, presented))
+                || own.conflictsWithRecoveryOf(presented);
     }
 
     private boolean areGenerationsDurable() {
@@ -233,8 +252,19 @@ public final class ClusterBinding implements PeerFilter {
     /** Returns false if this node stops. */
     private boolean mergeMatcherGenerations() {
         Generations merged = isServing ? getGenerations() : Generations.INITIAL;
-        for (int index = 0; index < matcherIds.length; index++) {
-            merged = ids.conflictsWith(matcherIds[index]) ? merged : merged.mergeWith(matcherGenerations[index]);
+        // An unbound directory may have been part of a forced recovery of another cluster.
+        Generations own = fence.isBound() || isServing
+                ? getGenerations()
+                : new Generations(getGenerations().matchers(), /* recovery= */ 0, /* survivedRecovery= */ 0);
+        // The latest forced recovery is first, because it excludes the matchers that missed it.
+        List<Integer> indexes = IntStream.range(0, matcherIds.length)
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> -matcherGenerations[index].recovery()))
+                .toList();
+        for (int index : indexes) {
+            if (!ids.conflictsWith(matcherIds[index]) && !isExcluded(index, own.mergeWith(merged))) {
+                merged = merged.mergeWith(matcherGenerations[index]);
+            }
         }
         return fence.isBound() ? fence.mergeFromMatcher(merged) : fence.bindToCluster(merged);
     }

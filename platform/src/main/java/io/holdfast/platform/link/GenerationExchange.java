@@ -51,8 +51,9 @@ final class GenerationExchange {
                 || buffer.getLong(offset, ByteOrder.LITTLE_ENDIAN) != UPDATE_MARKER) {
             return false;
         }
-        if (link.getPeer().kind() != NodeId.Kind.MATCHER) {
-            // Otherwise a gateway or a learner could stop every matcher for good.
+        if (link.getPeer().kind() != NodeId.Kind.MATCHER
+                || fence.getGenerations().isReplaced(link.getPeer(), peerGenerations)) {
+            // Otherwise a gateway, a learner or a fenced matcher could stop every matcher for good.
             return true;
         }
         Generations update = Generations.decodeBytes(buffer, offset + Long.BYTES);

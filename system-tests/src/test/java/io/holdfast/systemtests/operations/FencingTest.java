@@ -48,7 +48,13 @@ class FencingTest {
 
         Files.writeString(configPath, newConfig);
         assertRecovers();
-        assertThat(replaceMatcher()).contains("The replacement is already running");
+        assertThat(runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1")
+                        .assertExitCode(CommandException.REFUSED))
+                .contains("is still running");
+        assertThat(runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1", "--announce")
+                        .assertExitCode(0))
+                .contains("The replacement is already running")
+                .doesNotContain("Fenced");
         assertThat(configPath).hasContent(newConfig);
         runInProcess(cluster, "transfer-leader", "matcher-0").assertExitCode(0);
     }
@@ -100,8 +106,8 @@ class FencingTest {
         assertRecovers();
     }
 
-    private String replaceMatcher() {
-        return runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1")
+    private void replaceMatcher() {
+        runInProcess(cluster, "replace-matcher", "matcher-0", "--host=127.0.0.1")
                 .assertExitCode(0);
     }
 
