@@ -3,10 +3,10 @@
 
 usage: record_release.py LAUNCHER clean|crash OUTPUT.zip
 
-LAUNCHER is bin/holdfast of release 0.3.0 or later; the history has this script as it recorded the earlier ones.
+LAUNCHER is bin/holdfast of release 0.4.0 or later; the history has this script as it recorded the earlier ones.
 Three matchers and two gateways run the same scenario before and after a
 snapshot, also with names and fields at their limits, and then commit held cancels that a Logon has overtaken,
-refuse Logons, reuse ClOrdIDs that got 380=4, and answer a firm that the storage budget restricts.
+run auctions, cancel a trade, refuse Logons, reuse ClOrdIDs that got 380=4, and answer a firm that the storage budget restricts.
 "clean" stops them with SIGTERM. "crash" pauses the
 matchers, sends requests that end up only in the journal of gateway 0 and the copies of gateway 1, and sends SIGKILL to
 every node.
@@ -53,8 +53,6 @@ SESSION_POLICIES = {
 # These log on only once, so their reports stay undelivered and outlive every close of the day.
 ABSENT_SESSIONS = ("F001S04", "F002S04")
 LIMIT_SYMBOLS = ["US0378331005.XNAS.COMMON.STOCK.A"[:length] for length in (1, 8, 9, 12, 16, 17, 24, 25, 31, 32)]
-# More status answers than the reserve of a restricted firm holds.
-RESERVE_ANSWER_COUNT = 11_000
 RESEND_FIELDS = "43=Y|122=20200101-00:00:00"
 SESSION_MESSAGE_TYPES = set("012345A")
 TRANSMISSION_TAGS = {"9", "10", "43", "52", "97", "122"}
@@ -398,8 +396,8 @@ def reuse_refused_cl_ord_ids(venue, broker):
         broker.send_request("F", f"CANCEL-{name}", f"41={name}|{buy}")
 
 
-def exhaust_storage_reserve(venue, broker):
-    """A budget below the state's size restricts every firm. Beyond the firm's reserve, answers are sent and not stored."""
+def restrict_firms(venue, broker):
+    """A budget below the state's size restricts every firm."""
     buy = "55=SYM0007|54=1"
     terms = f"{buy}|40=2|38=10|44=1|59=1"
     for name in ("KEPT", "CANCELLED"):
@@ -410,15 +408,42 @@ def exhaust_storage_reserve(venue, broker):
         config_path.write_text(config + "\n[storage]\nmemory_budget_mib = 1\n")
     time.sleep(3)
     assert "|150=0|" not in broker.send_request("D", "RESTRICTED", terms)
-    for _ in range(RESERVE_ANSWER_COUNT):
-        broker.get_status("KEPT", buy)
-    assert "|35=j|" in broker.send_request("D", "UNSTORED-ORDER", terms)
-    broker.send_request("G", "UNSTORED-REPLACE", f"41=CANCELLED|{buy}|40=2|38=20|44=1|59=1")
-    for name in ("UNKNOWN", "UNSTORED-REPLACE", "CANCELLED"):
+    for name in ("UNKNOWN", "CANCELLED"):
         broker.send_request("F", f"CANCEL-{name}", f"41={name}|{buy}")
-    broker.send_request("q", "UNSTORED-MASS-CANCEL", "530=1|55=SYM0006")
     with stop_matchers(venue):
         config_path.write_text(config)
+
+
+def run_auctions(venue, brokers, symbol):
+    """Cluster version 6 has other rules for several of these orders, so a replay must use those of version 5."""
+    buyer, seller = brokers["F001S01"], brokers["F002S01"]
+
+    def send_order(broker, name, side, quantity, price, options=""):
+        terms = f"40=2|44={price}" if price else "40=1"
+        broker.send_request("D", f"{symbol}-{name}", f"55={symbol}|54={side}|38={quantity}|{terms}{options}")
+
+    venue.run_command("instruments", "add", symbol, "--tick-size=0.01", "--lot-size=1")
+    venue.run_command("instruments", "adjust", symbol, "--set", "reference_price=10", "--set", "static_band_percent=20")
+    for index, phases in enumerate((("auction",), ("auction", "closing_auction"), ("closing_auction", "auction"))):
+        for phase in phases:
+            venue.run_command("instruments", "phase", phase, symbol)
+            prefix = f"{index}-{phase}"
+            send_order(buyer, f"{prefix}-OPENING", 1, 5, 11, "|59=2")
+            send_order(buyer, f"{prefix}-CLOSING", 1, 6, 11, "|59=7")
+            send_order(buyer, f"{prefix}-MARKET", 1, 3, None)
+            send_order(seller, f"{prefix}-ICEBERG", 2, 40, 10, "|111=4")
+            send_order(brokers["F001S05"], f"{prefix}-SELF", 2, 4, 9)
+        venue.run_command("instruments", "phase", "continuous", symbol)
+        send_order(buyer, f"{index}-SWEEP", 1, 30, 11, "|59=3|110=5")
+        send_order(buyer, f"{index}-POST-ONLY", 1, 1, 10, "|18=6")
+    buyer.get_status("FLUSH")
+    fills = [parse_fields(text) for text in buyer.received if "|150=F|" in text]
+    venue.run_command("trades", "cancel", fills[-1]["527"], "--reason=price error")
+    send_order(seller, "OUTSIDE-BAND", 2, 10, 13)
+    send_order(brokers["F001S02"], "KILLED-FOK", 1, 1000, 13, "|59=4")
+    send_order(buyer, "MIN-QTY", 1, 1000, 13, "|59=3|110=1000")
+    for name in brokers.keys() - ABSENT_SESSIONS:
+        brokers[name].get_status("FLUSH")
 
 
 def crash_during_outage(venue, buyer):
@@ -471,18 +496,20 @@ def record_release(launcher, stop_mode, archive_path, work_directory):
             brokers[name].log_out()
         run_scenario(venue, brokers, 0)
         add_limit_symbols(venue, brokers)
+        run_auctions(venue, brokers, "EARLY")
         venue.run_command("snapshot")
         while not all("Snapshot at entry" in log.read_text() for log in venue.directory.glob("matcher-*.log")):
             time.sleep(0.1)
         run_scenario(venue, brokers, 3)
         reuse_limit_symbols(venue, brokers)
+        run_auctions(venue, brokers, "LATE")
         overtake_held_cancels(venue, brokers["F001S01"])
         for name in ("F001S02", "F001S05", "F001S06"):
             brokers[name].log_on()
             brokers[name].read_until_idle()
         refuse_logons(brokers["F001S02"])
         reuse_refused_cl_ord_ids(venue, brokers["F001S05"])
-        exhaust_storage_reserve(venue, brokers["F001S06"])
+        restrict_firms(venue, brokers["F001S06"])
         # Lets the leader log the checksum of all reports, which a replay verifies.
         time.sleep(3)
         if stop_mode == "crash":

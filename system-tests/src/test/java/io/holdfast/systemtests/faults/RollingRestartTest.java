@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
 import io.holdfast.platform.NodeId;
+import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.testbed.ActiveLoad;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ class RollingRestartTest {
 
             CheckResult check = load.finish().check();
 
+            String outages =
+                    CommandRun.runInProcess(cluster, "history", "outages").output();
             assertThat(check.examples()).isEmpty();
             assertThat(check.getCount(Counter.ACCEPTED_ORDERS)).isPositive();
             assertThat(check.getCount(Counter.LOGONS)).isEqualTo(SESSION_COUNT);
@@ -44,7 +47,7 @@ class RollingRestartTest {
                             Counter.VENUE_RESEND_REQUESTS,
                             Counter.BROKER_RESEND_REQUESTS))
                     .allSatisfy(counter -> assertThat(check.getCount(counter))
-                            .as(counter.name())
+                            .as("%s, with the outages%n%s", counter, outages)
                             .isZero());
         }
     }

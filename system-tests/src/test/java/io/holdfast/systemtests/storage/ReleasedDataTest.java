@@ -76,7 +76,9 @@ class ReleasedDataTest {
                 "0fc5799f-clean.zip",
                 "0fc5799f-crash.zip",
                 "11ad1b87-clean.zip",
-                "11ad1b87-crash.zip"
+                "11ad1b87-crash.zip",
+                "28ecaef4-clean.zip",
+                "28ecaef4-crash.zip"
             })
     void resendsSameBodiesKeepsOrdersAndContinuesTrading(String archiveName) throws IOException {
         extractArchive(archiveName);
@@ -90,7 +92,7 @@ class ReleasedDataTest {
             broker.setNextSeqNum(
                     Long.parseLong(readExpectedLines(broker, "next").getFirst()));
             broker.logOn(nodes.getConfig().gateways().getFirst().getFixAddress());
-            checkResend(broker, archiveName.startsWith("11ad1b87"));
+            checkResend(broker, hasVersion4OrLater(archiveName));
             checkOrderStates(broker);
         }
 
@@ -135,7 +137,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0fc5799f-clean.zip", "11ad1b87-clean.zip"})
+    @ValueSource(strings = {"0fc5799f-clean.zip", "11ad1b87-clean.zip", "28ecaef4-clean.zip"})
     void restoresBackupAndExportsArchive(String archiveName) throws IOException {
         extractArchive(archiveName);
         nodes = new LocalCluster(directory);
@@ -162,11 +164,15 @@ class ReleasedDataTest {
         brokers.put("F001S01", broker);
         broker.logOnWithReset(nodes.getConfig().gateways().getFirst().getFixAddress());
         checkOrderStates(broker);
-        checkRecordedExports();
-        checkRecordedExports("--archive", backup + "/archive");
+        checkRecordedExports(archiveName);
+        checkRecordedExports(archiveName, "--archive", backup + "/archive");
     }
 
-    private void checkRecordedExports(String... options) throws IOException {
+    private static boolean hasVersion4OrLater(String archiveName) {
+        return archiveName.startsWith("11ad1b87") || archiveName.startsWith("28ecaef4");
+    }
+
+    private void checkRecordedExports(String archiveName, String... options) throws IOException {
         String date = Files.readString(directory.resolve("expected/export.date"));
         for (String kind : List.of("trades", "orders")) {
             String[] arguments = Stream.concat(
@@ -176,8 +182,9 @@ class ReleasedDataTest {
             assertThat(CommandRun.runCommand(nodes, arguments).parseJsonLines())
                     .isNotEmpty()
                     .containsExactlyElementsOf(recorded.parseJsonLines().stream()
-                            .map(row -> clearUnsentTerms((ObjectNode) row))
-                            .map(row -> addLaterColumns((ObjectNode) row))
+                            .map(row -> archiveName.startsWith("28ecaef4")
+                                    ? row
+                                    : addLaterColumns(clearUnsentTerms((ObjectNode) row)))
                             .toList());
         }
     }
@@ -188,7 +195,7 @@ class ReleasedDataTest {
     }
 
     /** Those releases exported the zero value of a term that a report does not have. */
-    private static JsonNode clearUnsentTerms(ObjectNode row) {
+    private static ObjectNode clearUnsentTerms(ObjectNode row) {
         if (row.get("order_type").asText().equals("none")) {
             row.putNull(row.get("reason").asText().equals("unsupported_order_type") ? "price" : "time_in_force");
         }
@@ -298,7 +305,7 @@ class ReleasedDataTest {
                 CommandRun.runCommand(
                         nodes, "audit", "F002S02", "--date", listDates().getFirst()))) {
             assertThat(audit.output()).contains("|150=0|");
-            if (archiveName.startsWith("11ad1b87")) {
+            if (hasVersion4OrLater(archiveName)) {
                 assertThat(audit.output()).doesNotContain("before cluster version");
             } else {
                 assertThat(audit.assertExitCode(CommandException.FAILED)).contains("before cluster version 4");
