@@ -6,10 +6,20 @@ small_machine_core_count=4
 # Each would throw the compiled order path away at the worst moment. See journal/decisions/failover.md.
 compile_all_branches=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
 
+select_smaller_size() {
+  printf '%s\n' "$@" | tr kmg KMG | numfmt --from=iec | sort -n | head -1
+}
+
 add_node_options() {
   # State and buffers are off the heap, so the heap stays at its small initial size unless a burst needs more.
   # TLS allocates for each record, and so fills the heap up to its soft maximum.
   local heap_size=$1 soft_max_heap_size=$2 max_heap_size=$3
+  # The JVM does not start if the other two sizes exceed an operator's maximum.
+  if [[ " ${HOLDFAST_JAVA_OPTS:-}" =~ .*\ -Xmx([0-9]+[kKmMgG]?) ]]; then
+    local limit=${BASH_REMATCH[1]}
+    heap_size=$(select_smaller_size "$heap_size" "$limit")
+    soft_max_heap_size=$(select_smaller_size "$soft_max_heap_size" "$limit")
+  fi
   jvm_options+=(
     -XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$soft_max_heap_size" "-Xmx$max_heap_size" -XX:+AlwaysPreTouch
     -XX:MaxDirectMemorySize=1024g -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError

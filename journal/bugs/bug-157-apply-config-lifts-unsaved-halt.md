@@ -6,7 +6,7 @@ Found by a model that tested the running of the market, and one that tested reco
 
 **Cause:** `adjust` wrote only the columns of `--set`. `quarantine` looked up the request's Symbol(55), which was `[N/A]`.
 
-**Fix:** `adjust` saves the halt whenever it sets `delisted` on a halted instrument. For a request without a symbol, `quarantine` reads the halts back once the matchers have resumed, and asks for a repeat if they have not.
+**Fix:** `adjust` saves the halt whenever it sets `delisted` on a halted instrument. `quarantine` reads the halts back once the matchers have resumed, and asks for a repeat if they have not.
 
 **Rejected:** Recording the selected instrument with the failure. The engine can fail before it selects one.
 

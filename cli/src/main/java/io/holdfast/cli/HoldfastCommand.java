@@ -29,6 +29,7 @@ import io.holdfast.config.ConfigException;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Output;
 import io.holdfast.control.ReleaseVersion;
+import io.holdfast.engine.snapshot.SnapshotReader;
 import io.holdfast.node.NodeCommands;
 import io.holdfast.node.local.InitCommand;
 import io.holdfast.node.local.LocalCommand;
@@ -122,10 +123,10 @@ public final class HoldfastCommand {
     public static int runCommand(String... arguments) {
         Logging.initializeLoggers();
         Optional<StatusCommand> status = StatusCommand.parsePlainArguments(List.of(arguments));
-        if (status.isEmpty()) {
-            return parseAndRunCommand(arguments);
-        }
         try {
+            if (status.isEmpty()) {
+                return parseAndRunCommand(arguments);
+            }
             status.get().run();
             return 0;
         } catch (RuntimeException e) {
@@ -136,11 +137,17 @@ public final class HoldfastCommand {
     private static int parseAndRunCommand(String[] arguments) {
         CommandLine root = new CommandLine(new HoldfastCommand());
         selectSubcommands(arguments).forEach(root::addSubcommand);
-        return root.setExpandAtFiles(false)
+        root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
-                .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception))
-                .execute(arguments);
+                .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception));
+        try {
+            return root.execute(arguments);
+        } catch (LinkageError e) {
+            // It throws the explanation if the native library is the cause.
+            SnapshotReader.loadCompressionLibrary();
+            throw e;
+        }
     }
 
     /** Picocli inspects each subcommand by reflection, which is slow, so only the one named is added. */

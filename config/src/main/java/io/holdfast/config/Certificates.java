@@ -16,7 +16,7 @@ public record Certificates(Map<String, Validity> validities) {
 
     /** The period in which every certificate of the chains in {@code keyStore} is valid. */
     public record Validity(Path keyStore, Instant notBefore, Instant notAfter) {
-        Optional<String> findProblem(Instant now) {
+        public Optional<String> findProblem(Instant now) {
             if (now.isBefore(notBefore)) {
                 return Optional.of("certificate is not valid before " + notBefore);
             }

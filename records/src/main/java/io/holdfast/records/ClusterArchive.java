@@ -305,11 +305,21 @@ public final class ClusterArchive implements Archive {
                 address = address.skipBlock(block.get());
                 hasNext = !block.get().isLast();
             } else {
+                requireNotRemoved(file);
                 onLoss.accept("block " + address.index() + " of " + file.getPath());
                 address = address.skipLostBlock();
                 // The lost block may be the last one.
                 hasNext = address.expectedOffset() < file.size();
             }
+        }
+    }
+
+    /** The matchers also lack the blocks of a day that has been moved since the last listing. */
+    private void requireNotRemoved(ArchiveFile file) {
+        if (matchers.stream()
+                .flatMap(matcher -> listDaysOf(matcher).stream())
+                .anyMatch(day -> day.isRemoved && day.file.day().equals(file.day()))) {
+            throw new CommandException("'archive move' has removed " + file.date() + " meanwhile; repeat the command");
         }
     }
 

@@ -9,6 +9,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.BlockFinder;
 import io.holdfast.engine.archive.DayId;
+import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +47,15 @@ class DirectoryArchiveTest {
                         new DayCatalog(List.of(FIRST_DAY), DATE, CloseTimes.UNKNOWN));
 
         assertThat(Files.size(directory.resolve(FIRST_DAY.getName()))).isEqualTo(6L * DiskFile.BLOCK_SIZE);
+    }
+
+    @Test
+    void refusesTargetAtAnyDepthOfADataDirectory() throws IOException {
+        Files.createFile(directory.resolve(DataDirectory.IDENTITY_FILE));
+
+        assertThatThrownBy(() -> new MoveTarget(directory.resolve("archive/old"))
+                        .storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(), DATE, CloseTimes.UNKNOWN)))
+                .hasMessageContaining("lies in a node's data directory");
     }
 
     @Test

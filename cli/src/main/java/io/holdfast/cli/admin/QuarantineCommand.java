@@ -7,20 +7,23 @@ import io.holdfast.control.CommandException;
 import io.holdfast.control.Output.Row;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.ClusterStatus;
+import io.holdfast.control.operator.MarketClient;
 import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.QuarantineClient;
 import io.holdfast.control.operator.QuarantineProcedure;
+import io.holdfast.control.operator.RowEditor;
 import io.holdfast.platform.FileStatus;
 import io.holdfast.platform.Membership;
 import io.holdfast.protocol.FailedRequest;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -69,55 +72,64 @@ public final class QuarantineCommand extends AdminCommand {
         Predicate<ClusterStatus> hasResumed = status -> status.findLeader()
                 .filter(node -> node.appliedIndex() >= entryIndex)
                 .isPresent();
-        boolean namesSymbol = !marker.symbol().isEmpty() && !marker.symbol().equals(InstrumentIdentifiers.NO_SYMBOL);
-        if (namesSymbol) {
-            saveHalt(file, client, marker.symbol(), hasResumed.test(client.queryMatchers()));
+        if (!hasResumed.test(client.queryMatchers())) {
+            saveHaltInAdvance(file, marker.symbol());
         }
         // Each matcher that has stored the marker has dropped its note, so a majority with one means a further failure.
         Predicate<ClusterStatus> hasFailedAgain =
                 status -> file.config().getMembership().isQuorum(Membership.toSet(status.listStoppedNodes()));
         ClusterStatus status = Polling.pollUntil(client::queryMatchers, hasResumed.or(hasFailedAgain), RESUME_TIMEOUT);
-        String haltText = namesSymbol
-                ? " Its instrument " + marker.symbol() + " is halted."
-                : hasResumed.test(status)
-                        ? saveUnsavedHalts(file, client)
-                        : " Repeat the command after the matchers have resumed, to save its instrument's halt.";
+        List<String> haltedSymbols = hasResumed.test(status) ? commitHalts(file, client, marker.symbol()) : List.of();
         output.printResult(
                 "Quarantined " + marker.describeRequest() + "."
-                        + haltText
+                        + (haltedSymbols.isEmpty()
+                                ? ""
+                                : " Its instrument " + String.join(" or ", haltedSymbols) + " is halted.")
                         + (hasResumed.test(status)
                                 ? " The matchers have resumed."
-                                : " The matchers have not yet resumed: " + status.describeProblems()),
+                                : " Repeat the command to save its halt once the matchers have resumed: "
+                                        + status.describeProblems()),
                 createRow(marker).addValue("resumed", hasResumed.test(status)));
     }
 
-    /** Otherwise the next `apply-config` would end the halt. A repeated command may follow the instrument's resumption. */
-    private static void saveHalt(ClusterFile file, OperatorClient client, String symbol, boolean hasResumed) {
-        Stream<InstrumentDefinition> instruments = hasResumed
-                ? client.listInstruments().stream().filter(InstrumentDefinition::halted)
-                : readListedInstruments(file).stream().map(instrument -> instrument.withHalted(true));
-        List<InstrumentDefinition> halted = instruments
+    /** Otherwise the next `apply-config` would end the halt, if this command does not see the matchers resume. */
+    private static void saveHaltInAdvance(ClusterFile file, String symbol) {
+        List<InstrumentDefinition> halted = readListedInstruments(file).stream()
                 .filter(instrument -> instrument.symbol().equals(symbol))
+                .map(instrument -> instrument.withHalted(true))
                 .toList();
         if (!halted.isEmpty()) {
             PhaseCommand.saveHalts(file, halted, /* isHalted= */ true);
         }
     }
 
-    /** Only the engine knows the instrument of a request by ISIN or by OrderID. Returns the text for the result. */
-    private static String saveUnsavedHalts(ClusterFile file, OperatorClient client) {
+    /**
+     * Repeats the engine's halt as an operator's, which leaves the other copies of the files behind. Returns the symbols, which are
+     * none if a repeated command follows the instrument's resumption.
+     */
+    private static List<String> commitHalts(ClusterFile file, OperatorClient client, String symbol) {
+        // Only the engine knows the instrument of a request by ISIN or by OrderID: it is halted, but not in the file.
+        boolean namesSymbol = !symbol.isEmpty() && !symbol.equals(InstrumentIdentifiers.NO_SYMBOL);
         Set<String> savedSymbols = readListedInstruments(file).stream()
                 .filter(InstrumentDefinition::halted)
                 .map(InstrumentDefinition::symbol)
                 .collect(Collectors.toSet());
         List<InstrumentDefinition> halted = client.listInstruments().stream()
-                .filter(instrument -> instrument.halted() && !savedSymbols.contains(instrument.symbol()))
+                .filter(instrument -> instrument.halted() && !instrument.delisted())
+                .filter(instrument ->
+                        namesSymbol ? instrument.symbol().equals(symbol) : !savedSymbols.contains(instrument.symbol()))
                 .toList();
-        if (halted.isEmpty()) {
-            return "";
+        for (InstrumentDefinition instrument : halted) {
+            DirectBuffer command = MarketClient.encodeSetPhase(
+                    InstrumentPhase.HALTED, Duration.ZERO, List.of(instrument.symbol()), "quarantine");
+            RowEditor.commitEdit(
+                    file,
+                    client,
+                    "the halt of " + instrument.symbol(),
+                    _ -> new RowEditor.Edit(
+                            command, () -> PhaseCommand.saveHalts(file, List.of(instrument), /* isHalted= */ true)));
         }
-        PhaseCommand.saveHalts(file, halted, /* isHalted= */ true);
-        return halted.stream().map(InstrumentDefinition::symbol).collect(Collectors.joining(", ", " Halted: ", "."));
+        return halted.stream().map(InstrumentDefinition::symbol).toList();
     }
 
     private static List<InstrumentDefinition> readListedInstruments(ClusterFile file) {

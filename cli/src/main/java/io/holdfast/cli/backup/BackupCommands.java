@@ -13,6 +13,7 @@ import io.holdfast.matcher.DataDirectories;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FormatIds;
 import io.holdfast.platform.NodeId;
+import io.holdfast.records.MoveTarget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -108,6 +109,7 @@ public final class BackupCommands {
             if (rateMib < 1) {
                 throw new IllegalArgumentException("--rate-mib is " + rateMib + "; expected at least 1");
             }
+            MoveTarget.requireOutsideDataDirectories(directory);
             clientOptions.runWithClient((file, client) -> {
                 NodeId namedSource = sourceName == null ? null : NodeNames.parseNode(file.config(), sourceName);
                 if (namedSource != null && !namedSource.isReplica()) {

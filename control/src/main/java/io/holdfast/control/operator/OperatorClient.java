@@ -1,8 +1,10 @@
 package io.holdfast.control.operator;
 
+import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.InstrumentDefinition;
 import io.holdfast.config.ListedInstrument;
+import io.holdfast.config.TlsSettings;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.control.operator.Requests.NodeRequest;
@@ -19,6 +21,7 @@ import io.holdfast.protocol.sbe.FirmInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.ResultPageDecoder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -55,6 +59,7 @@ public final class OperatorClient implements AutoCloseable {
     private static final int ANY_FOLLOWER = -1;
 
     private final ClusterConfig config;
+    private final AtomicReference<Certificates.@Nullable Validity> linkValidity = new AtomicReference<>();
     private final EventLoop loop = new EventLoop(EventLoop.Options.BLOCKING);
     private final OperatorLinks links;
 
@@ -360,7 +365,23 @@ public final class OperatorClient implements AutoCloseable {
                                         ? NodeStatus.decodeMessage(node, reply)
                                         : NodeStatus.createUnreachable(node, describeFailure(failure))))
                 .toList();
-        return new ClusterStatus(replies.stream().map(CompletableFuture::join).toList());
+        return new ClusterStatus(replies.stream()
+                .map(CompletableFuture::join)
+                .map(this::addCertificateProblem)
+                .toList());
+    }
+
+    /** A node closes the connection without a cause if this command's own certificate is not valid. */
+    private NodeStatus addCertificateProblem(NodeStatus node) {
+        TlsSettings tls = config.linkTls();
+        if (tls == null || node.state() != null) {
+            return node;
+        }
+        return linkValidity
+                .updateAndGet(validity -> validity == null ? tls.readValidity() : validity)
+                .findProblem(Instant.now())
+                .map(problem -> NodeStatus.createUnreachable(node.node(), "this command's link_tls " + problem))
+                .orElse(node);
     }
 
     /** Requests each page when the stream reaches it. */

@@ -3,6 +3,7 @@ package io.holdfast.systemtests.operations;
 import static io.holdfast.systemtests.fixture.CommandRun.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
@@ -81,6 +82,24 @@ class DamagedRecordsTest {
         assertThat(runCommand(cluster, "archive", "move", "--through=2999-01-01", target, "--accept-data-loss")
                         .assertExitCode(0))
                 .contains("Moved 2 days");
+    }
+
+    @Test
+    void doesNotTakeADayThatIsMovedDuringItsCopyForLost() {
+        ArchiveFile file = reclaimFirstDay();
+        ClusterArchive archive = new ClusterArchive(cluster.getNodes().getClient());
+        archive.listDays();
+
+        runCommand(cluster, "archive", "move", "--through=2999-01-01", "--to=" + outputDirectory.resolve("moved"))
+                .assertExitCode(0);
+
+        TestCluster.waitUntil(
+                "the file's deletion",
+                () -> Files.notExists(
+                        cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath())));
+        assertThatThrownBy(() -> archive.readSurvivingBlocks(
+                        file, cluster.getNodes().getConfig().getMembership(), _ -> {}, _ -> {}))
+                .hasMessageContaining("'archive move' has removed");
     }
 
     @Test

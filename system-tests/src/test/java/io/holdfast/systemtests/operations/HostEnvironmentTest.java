@@ -77,6 +77,18 @@ class HostEnvironmentTest {
                     "--data-dir=" + nodes.getDataDirectory(NodeId.ofGateway(0)));
 
             assertThat(gateway.assertExitCode(CommandException.FAILED)).contains("cannot load the Zstandard library");
+
+            runCommand("-Xmx320m", "local", "up", "--dir=" + cluster.getDirectory())
+                    .assertExitCode(0);
+            CommandRun backup = runCommand(
+                    "-DZstdTempFolder=" + cluster.getDirectory().resolve("cluster.toml/absent"),
+                    "backup",
+                    "--to=" + cluster.getDirectory().resolve("backup"),
+                    "--config=" + configPath);
+            assertThat(backup.assertExitCode(CommandException.FAILED).lines())
+                    .singleElement()
+                    .asString()
+                    .contains("cannot load the Zstandard library");
         }
     }
 

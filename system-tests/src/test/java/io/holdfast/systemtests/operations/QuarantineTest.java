@@ -92,11 +92,13 @@ class QuarantineTest {
             broker.expectResponse(formatBuy("BAD", symbol, DefectAgent.THROWING_CANCEL_QUANTITY, "5"), "150=0");
             broker.expectResponse(formatBuy("GOOD", symbol, 10, "5"), "150=0");
             long processId = nodes.findProcess(LEARNER).orElseThrow().pid();
+            long revision = nodes.getClient().queryLeader().definitionRevision();
 
             broker.sendMessage(formatCancel("CANCEL", "BAD", symbol));
             runCommand(cluster, "quarantine", "--entry", waitForFailure(broker, "CANCEL"))
                     .assertExitCode(0);
             receiveOutcome(broker).assertFields("35=9|11=CANCEL|41=BAD|39=0|102=99");
+            assertThat(nodes.getClient().queryLeader().definitionRevision()).isGreaterThan(revision);
             runCommand(cluster, "apply-config").assertExitCode(0);
             broker.expectResponse(formatCancel("RETRY", "BAD", symbol), "35=9|39=0|102=99");
             broker.expectResponse(formatCancel("ANOTHER", "GOOD", symbol), "150=4");

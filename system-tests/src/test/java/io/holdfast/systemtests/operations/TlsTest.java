@@ -119,6 +119,20 @@ class TlsTest {
     }
 
     @Test
+    void statusNamesItsOwnExpiredLinkCertificate() throws IOException {
+        createTlsTable("expired_link", "-startdate", "-10d", "-validity", "9");
+        cluster.writeFile(
+                "expired_link.toml",
+                Files.readString(cluster.getNodes().getClusterFile().path())
+                        .replace("link_tls.p12", "expired_link.p12"));
+
+        CommandRun run = CommandRun.runProcess(Launcher.createProcess(
+                List.of("status", "--config=" + cluster.getDirectory().resolve("expired_link.toml"))));
+
+        assertThat(run.assertExitCode(0)).contains("this command's link_tls certificate expired at");
+    }
+
+    @Test
     void refusesGatewayStopAfterTheBackupsCertificateHasExpired() {
         String settings = createTlsTable("expiring", "-startdate", "-1d+30S", "-validity", "1")
                 .replace("[expiring]", "[fix_tls]");
