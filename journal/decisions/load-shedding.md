@@ -261,7 +261,7 @@ The last column prevents the leadership transfers of a recovery. Those help in t
 A real run showed a wrong link. A replace that named a refused order had used up its ClOrdID without an order. The broker then sent that order again, and a restarted gateway
 replayed the replace's record, which linked its ClOrdID to the new order. Now only the broker's own resend yields to the record.
 
-A close between the record and its repeat frees the ClOrdID, so the wrong link remains possible, and `HeldRequestTest` has the expected failure. These fixes were compared by reasoning:
+A close between the record and its repeat frees the ClOrdID, so the wrong link remained possible until [bug 134](../bugs/bug-134-repeated-shed-replace.md) built the last of these fixes:
 
 | option | why it was not built |
 | --- | --- |

@@ -3,6 +3,7 @@ package io.holdfast.cancel;
 import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileCompaction;
 import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,9 @@ final class CopyFile {
 
     private final Disk disk;
     private final ByteBuffer chunk = ChunkFile.allocateBuffer(ChunkFile.HEADER_LENGTH + CopyStore.MAX_BATCH_LENGTH);
+
+    /** A power loss would bring back the file from before a compaction, also from one by the previous process. */
+    private boolean mayRenameBeUnsynced = true;
 
     CopyFile(Disk disk, int gatewayIndex) {
         this.disk = disk;
@@ -67,9 +71,10 @@ final class CopyFile {
         try (DiskFile file = disk.openFile(path)) {
             endOffset = ChunkFile.writeAndSyncChunks(file, chunk, offset, batches);
         }
-        if (offset == 0) {
+        if (offset == 0 || mayRenameBeUnsynced) {
             disk.syncDirectory(DIRECTORY);
             disk.syncDirectory("");
+            mayRenameBeUnsynced = false;
         }
         return endOffset;
     }
@@ -91,6 +96,12 @@ final class CopyFile {
             }
         }
         return nextOffset;
+    }
+
+    /** Moves the chunks from {@code startOffset} on to the start of the file. */
+    void dropPrefix(long startOffset, long endOffset) {
+        mayRenameBeUnsynced = true;
+        FileCompaction.compactFile(disk, path, startOffset, endOffset, /* targetOffset= */ 0, (_, _) -> {});
     }
 
     /** The deletion need not be durable, because a copy that is submitted again changes nothing. */

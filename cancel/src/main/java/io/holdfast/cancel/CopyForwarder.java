@@ -34,6 +34,9 @@ final class CopyForwarder {
 
     private boolean isCommittedByGateway;
 
+    /** How far the stream of the gateway's current process is committed. */
+    private long committedPosition;
+
     CopyForwarder(CopySpool spool, int gatewayIndex, long nowNs) {
         this.spool = spool;
         deferredCopies = new DeferredCopies(spool);
@@ -56,6 +59,7 @@ final class CopyForwarder {
     void onProgress(HeldCopiesDecoder copies, long nowNs) {
         hasEarlierCopies = !spool.isEmpty() && (hasEarlierCopies || copies.incarnation() != incarnation);
         incarnation = copies.incarnation();
+        committedPosition = copies.committedPosition();
         isCommittedByGateway = !hasEarlierCopies && copies.committedPosition() >= copies.endPosition();
         if (!hasEarlierCopies && copies.hasLeader() == Flag.TRUE) {
             deferredUntilNs = nowNs + PROGRESS_TIMEOUT_NS;
@@ -81,6 +85,8 @@ final class CopyForwarder {
     void doWork(LeaderChannel leader, MutableDirectBuffer buffer, long nowNs) {
         if (isCommittedByGateway) {
             spool.dropCopies();
+            forwardId++;
+        } else if (!hasEarlierCopies && spool.skipCommittedCopies(committedPosition)) {
             forwardId++;
         }
         deferredCopies.rewindIfDue(/* isLogonWaiting= */ false, nowNs);

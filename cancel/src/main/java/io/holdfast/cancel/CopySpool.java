@@ -3,8 +3,10 @@ package io.holdfast.cancel;
 import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FallibleTask;
+import io.holdfast.platform.FileCompaction;
 import io.holdfast.platform.Worker;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -29,6 +31,7 @@ final class CopySpool {
     private final int gatewayCount;
     private final CopyAgeIndex ages;
     private final List<Batch> unwrittenBatches = new ArrayList<>();
+    private final ArrayDeque<Write> uncommittedWrites = new ArrayDeque<>();
     private final ByteBuffer head =
             ByteBuffer.allocate(2 * CopyStore.MAX_BATCH_LENGTH).limit(0);
     private Runnable onStored = () -> {};
@@ -44,6 +47,9 @@ final class CopySpool {
     /** The highest position before a {@link #tryRewind}. */
     private long passedPosition;
 
+    /** Where the prefix ended that the last compaction has tried to drop. */
+    private long compactedPosition;
+
     private boolean isBusy;
     private boolean isReading;
     private int failureCount;
@@ -51,7 +57,10 @@ final class CopySpool {
     private long attemptNs;
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Batch(byte[] requests, long holdTimeNs) {}
+    private record Batch(byte[] requests, long holdTimeNs, long streamPosition) {}
+
+    /** The commit of its gateway's stream through {@code streamPosition} covers the write that ends at the spool's {@code endPosition}. */
+    private record Write(long endPosition, long streamPosition) {}
 
     /** The file holds {@code endOffset} bytes from an earlier process. */
     CopySpool(CopyFile file, long endOffset, Worker worker, int gatewayCount, long nowNs) {
@@ -76,10 +85,13 @@ final class CopySpool {
                         deletedBytes + endOffset + queuedBytes);
     }
 
-    /** Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. */
-    void addBatch(byte[] batch, long holdTimeNs, Runnable onStored) {
+    /**
+     * Queues {@code batch}, unless the disk is too far behind. Of batches written together, the last has its callback run. Its
+     * requests end at or before {@code streamPosition} of their gateway's stream.
+     */
+    void addBatch(byte[] batch, long holdTimeNs, long streamPosition, Runnable onStored) {
         if (unwrittenBytes < MAX_UNWRITTEN_BYTES) {
-            unwrittenBatches.add(new Batch(batch, holdTimeNs));
+            unwrittenBatches.add(new Batch(batch, holdTimeNs, streamPosition));
             unwrittenBytes += batch.length;
             this.onStored = onStored;
         }
@@ -93,7 +105,7 @@ final class CopySpool {
 
     /** Returns the age of the oldest stored request from the head on. */
     long getAgeNs(long nowNs) {
-        return ages.getAgeNs(headOffset, nowNs);
+        return ages.getAgeNs(deletedBytes + headOffset, nowNs);
     }
 
     /** Keeps the file, so that {@link #tryRewind} can return to the current head. */
@@ -131,6 +143,26 @@ final class CopySpool {
         }
     }
 
+    /**
+     * Consumes the leading copies that their gateway has committed, unless the worker is busy, and tells whether that has discarded
+     * the head. Every stored copy must be from the process whose stream has {@code committedPosition}.
+     */
+    boolean skipCommittedCopies(long committedPosition) {
+        long committedOffset = 0;
+        while (!isBusy
+                && !uncommittedWrites.isEmpty()
+                && uncommittedWrites.element().streamPosition <= committedPosition) {
+            committedOffset = uncommittedWrites.remove().endPosition - deletedBytes;
+        }
+        deferredOffset = Math.max(deferredOffset, committedOffset);
+        if (committedOffset <= 0 || committedOffset < readOffset) {
+            return false;
+        }
+        head.limit(0);
+        readOffset = committedOffset;
+        return true;
+    }
+
     void doWork(long nowNs) {
         if (isBusy || (failureCount > 0 && nowNs - attemptNs < RETRY_DELAY_NS)) {
             return;
@@ -141,9 +173,39 @@ final class CopySpool {
             readHead();
         } else if (!head.hasRemaining() && endOffset > 0 && deferredOffset == NO_OFFSET) {
             deleteFile();
+        } else if (isCompactionDue()) {
+            dropPrefix(getObsoleteOffset());
         } else if (!unwrittenBatches.isEmpty()) {
             writeBatches();
         }
+    }
+
+    /** Returns the offset below which no copy will be read again. */
+    private long getObsoleteOffset() {
+        return Math.min(head.hasRemaining() ? headOffset : readOffset, deferredOffset);
+    }
+
+    /** After a failure, only the further prefix counts. */
+    private boolean isCompactionDue() {
+        long offset = getObsoleteOffset();
+        return FileCompaction.isDue(Math.min(offset, deletedBytes + offset - compactedPosition), endOffset - offset);
+    }
+
+    private void dropPrefix(long prefixBytes) {
+        compactedPosition = deletedBytes + prefixBytes;
+        runTask(
+                () -> {
+                    file.dropPrefix(prefixBytes, endOffset);
+                    return 0;
+                },
+                _ -> {
+                    deletedBytes += prefixBytes;
+                    headOffset -= prefixBytes;
+                    readOffset -= prefixBytes;
+                    endOffset -= prefixBytes;
+                    deferredOffset -= deferredOffset == NO_OFFSET ? 0 : prefixBytes;
+                    uncommittedWrites.removeIf(write -> write.endPosition <= deletedBytes);
+                });
     }
 
     private void readHead() {
@@ -169,6 +231,7 @@ final class CopySpool {
                     readOffset = 0;
                     endOffset = 0;
                     ages.clearRanges();
+                    uncommittedWrites.clear();
                 });
     }
 
@@ -176,10 +239,13 @@ final class CopySpool {
         List<byte[]> batches = unwrittenBatches.stream().map(Batch::requests).toList();
         long holdTimeNs =
                 unwrittenBatches.stream().mapToLong(Batch::holdTimeNs).min().orElseThrow();
+        long streamPosition =
+                unwrittenBatches.stream().mapToLong(Batch::streamPosition).max().orElseThrow();
         Runnable callback = onStored;
         runTask(() -> file.writeBatches(endOffset, batches, gatewayCount), nextOffset -> {
             endOffset = nextOffset;
-            ages.addRange(endOffset, holdTimeNs);
+            ages.addRange(deletedBytes + endOffset, holdTimeNs);
+            uncommittedWrites.add(new Write(deletedBytes + endOffset, streamPosition));
             removeUnwritten(batches.size());
             callback.run();
         });

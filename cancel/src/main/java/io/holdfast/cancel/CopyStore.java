@@ -70,14 +70,17 @@ public final class CopyStore {
         byte[] batch = new byte[copies.requestsLength()];
         if (copies.getRequests(batch, 0, batch.length) > 0) {
             long endPosition = copies.endPosition();
-            forwarder.spool.addBatch(batch, nowNs - Math.max(0, copies.ageNs()), () -> sendStored(link, endPosition));
+            forwarder.spool.addBatch(
+                    batch, nowNs - Math.max(0, copies.ageNs()), endPosition, () -> sendStored(link, endPosition));
         }
     }
 
     /** Stores requests of this node's own journal. Of batches that are written together, only the last has {@code onStored} run. */
     public void addBatch(int gatewayIndex, byte[] batch, Runnable onStored) {
         long holdTimeNs = environment.getClock().getNanoTime() - CopyAgeIndex.MAX_AGE_NS;
-        activateForwarder(gatewayIndex, _ -> 0).spool.addBatch(batch, holdTimeNs, onStored);
+        activateForwarder(gatewayIndex, _ -> 0)
+                .spool
+                .addBatch(batch, holdTimeNs, /* streamPosition= */ Long.MAX_VALUE, onStored);
     }
 
     /** Handles a HeldCopiesCommitted. */

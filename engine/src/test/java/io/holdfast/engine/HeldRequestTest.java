@@ -17,7 +17,6 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
-import io.holdfast.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -241,7 +240,7 @@ class HeldRequestTest {
         assertThat(takeReports()).startsWith("K:0").endsWith("k:4").doesNotContain("r:4");
     }
 
-    /** The close frees R, so the engine takes the repeat of its record for the first arrival. K is good till cancel. */
+    /** The close frees R. K is good till cancel. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void linksNoRepeatOfARefusedReplaceToALaterOrderAfterAClose(boolean hasRestarted) {
@@ -257,11 +256,34 @@ class HeldRequestTest {
         session.logOn(BACKUP, true);
         fixture.applyRequests(BACKUP, encodeCancel(2, 2, "r", "R", false));
 
-        List<String> reports = takeReports();
-        assertThat(reports).singleElement().asString().startsWith("r:");
-        KnownIssue.expectFailure(
-                "the outcome of the cancel",
-                () -> assertThat(reports).as("the outcome of the cancel").containsExactly("r:8"));
+        assertThat(takeReports()).containsExactly("r:8");
+    }
+
+    /** No committed message has passed the number of R when its connection ends. */
+    @ParameterizedTest
+    @ValueSource(strings = {"before the move", "after the move", "no move"})
+    void appliesARefusedReplaceOnceAcrossACloseIfItArrives(String arrival) {
+        byte[] replace = encodeShedReplace(9, "R", "K", /* receiveTimeNs= */ EngineFixture.getTimestampNs(0));
+        if (arrival.equals("after the move")) {
+            fixture.applyRequests(
+                    PRIMARY, encodeRequest(1, 5, "K", "", order -> order.timeInForce(TimeInForce.GOOD_TILL_CANCEL)));
+            session.logOn(BACKUP, true);
+        }
+        assertThat(isSettled(replace)).isFalse();
+        fixture.applyRequests(PRIMARY, replace);
+        if (arrival.equals("before the move")) {
+            session.logOn(BACKUP, true);
+        }
+
+        closeDay();
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        assertThat(isSettled(replace)).isTrue();
+        assertThat(isSettled(encodeShedReplace(8, "S", "K"))).isFalse();
+    }
+
+    private boolean isSettled(byte[] heldRequest) {
+        return fixture.engine.getSessions().isHeldRequestSettled(new UnsafeBuffer(heldRequest));
     }
 
     @ParameterizedTest

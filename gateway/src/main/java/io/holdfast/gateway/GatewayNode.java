@@ -252,6 +252,7 @@ public final class GatewayNode implements Agent {
         directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
         directory.getLimits().updateShedding(client.acceptsResponseBlocks(), client.getCommittingNs(), nowNs);
         directory.getLimits().updateRestrictions(records.getUnreservedBytes(), client.getLeaderlessNs(), nowNs);
+        directory.getLimits().setRecordPositions(records.getCommittedPosition(), records.getEndPosition());
         workCount += inputScheduler.doWork();
         logons.doWork(nowNs);
         if (onShutdown != null && nowNs - shutdownStartNs >= SHUTDOWN_DISCONNECT_TIMEOUT_NS) {

@@ -428,6 +428,7 @@ final class EngineAgent implements Agent {
         @Override
         public void onHeldRefusal(int sessionId, boolean isLate) {
             gatewayOutput.onHeldRefusal(sessionId, isLate);
+            budgetMonitor.onHeldRefusal(sessionId);
         }
 
         @Override

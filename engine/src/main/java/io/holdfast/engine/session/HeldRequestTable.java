@@ -57,6 +57,7 @@ public final class HeldRequestTable {
     private final UnsettledRanges ranges;
     private final LostEpochs lostEpochs;
     private final AppliedSeqNums appliedSeqNums;
+    private final AppliedRefusals appliedRefusals;
 
     /** The sessions whose RAISED_SEQ_NUM is not 0, so that the order path need not read their rows. */
     private final BitSet raisedSessions = new BitSet();
@@ -82,6 +83,7 @@ public final class HeldRequestTable {
         ranges = new UnsettledRanges(memory);
         lostEpochs = new LostEpochs(memory);
         appliedSeqNums = new AppliedSeqNums(memory, "held-requests.applied");
+        appliedRefusals = new AppliedRefusals(memory);
         seqNumsAtClose = new LongTable(memory, "held-requests.closes", 1);
         IntStream.range(0, sessions.getSessionCount())
                 .filter(sessionId -> rows.getFlag(sessionId, RAISED_SEQ_NUM))
@@ -92,8 +94,7 @@ public final class HeldRequestTable {
     public boolean isSettled(DirectBuffer message) {
         loadRequest(message, 0);
         if (isUnorderedRefusal()) {
-            return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
-                    && admitUnorderedRefusal() == SETTLED;
+            return request.sessionEpoch() <= sessions.getEpoch(request.sessionId()) && isUnorderedRefusalSettled();
         }
         return request.sessionEpoch() <= sessions.getEpoch(request.sessionId())
                 && !isInOrder()
@@ -159,6 +160,9 @@ public final class HeldRequestTable {
                     Long.MAX_VALUE,
                     lostEpochs.getMaxOrderId(sessionId));
             ranges.setHistory(range, /* precedesClose= */ false, appliedSeqNums, sessionId);
+            if (remembersRefusals()) {
+                appliedRefusals.clearRange(range);
+            }
         }
         if (isInOrder()) {
             raiseInboundSeqNum(sessionId, seqNum + 1);
@@ -257,16 +261,40 @@ public final class HeldRequestTable {
         }
     }
 
-    /**
-     * A replace that was refused under overload may precede earlier requests of its session, so it uses up no inbound number.
-     * A repeat finds its ClOrdID in use, and changes nothing.
-     */
+    /** A replace that was refused under overload may precede earlier requests of its session, so it uses up no inbound number. */
     private long admitUnorderedRefusal() {
+        if (isUnorderedRefusalSettled()) {
+            return SETTLED;
+        }
+        int sessionId = request.sessionId();
         if (isOfCurrentConnection()) {
+            if (remembersRefusals()) {
+                appliedRefusals.addToSession(sessionId, request.inboundSeqNum(), getUnraisedSeqNum(sessionId));
+            }
             return IN_ORDER;
         }
         long range = findLastRange();
-        return range == UnsettledRanges.NONE ? SETTLED : ranges.getMaxOrderId(range);
+        if (remembersRefusals()) {
+            appliedRefusals.addToRange(range, request.inboundSeqNum());
+        }
+        return ranges.getMaxOrderId(range);
+    }
+
+    private boolean isUnorderedRefusalSettled() {
+        int sessionId = request.sessionId();
+        long seqNum = request.inboundSeqNum();
+        if (isOfCurrentConnection()) {
+            return remembersRefusals()
+                    && appliedRefusals.isAppliedInSession(sessionId, seqNum, getUnraisedSeqNum(sessionId));
+        }
+        long range = findLastRange();
+        return range == UnsettledRanges.NONE
+                || (remembersRefusals() && appliedRefusals.isAppliedInRange(range, seqNum));
+    }
+
+    /** Earlier versions recognize the repeat of such a refusal only by its ClOrdID, which a close can free. */
+    private boolean remembersRefusals() {
+        return sessions.version.isAtLeast(ClusterVersion.V6);
     }
 
     private boolean isUnorderedRefusal() {
@@ -364,6 +392,7 @@ public final class HeldRequestTable {
         if (isVersion3Active()) {
             seqNumsAtClose.setValue(sessionId, 0, 0);
         }
+        appliedRefusals.clearSession(sessionId);
     }
 
     /** Makes a range of the current connection's numbers from the next one up to {@code endSeqNum}, if there are any. */
@@ -378,6 +407,9 @@ public final class HeldRequestTable {
         if (isVersion3Active()) {
             boolean precedesClose = seqNumsAtClose.getValue(sessionId, 0) == getUnraisedSeqNum(sessionId);
             ranges.setHistory(range, precedesClose, appliedSeqNums, sessionId);
+        }
+        if (endSeqNum == Long.MAX_VALUE && remembersRefusals()) {
+            appliedRefusals.copyToRange(sessionId, range, getUnraisedSeqNum(sessionId));
         }
     }
 

@@ -45,6 +45,11 @@ public final class StateLayout {
                 new Region(1, ClusterVersion.V5),
                 "matching.statusCredits.chargeTimes matching.foregroundCredits.chargeTimes");
         addRegions(new Region(1, ClusterVersion.V4), "held-requests.lost-epochs venue.day-start");
+        addRegions(new Region(1, ClusterVersion.V6), """
+                held-requests.refusals held-requests.refusals.free-nodes held-requests.refusals.lists
+                held-requests.refusals.nodes held-requests.range-floors held-requests.range-refusals
+                held-requests.range-refusals.free-nodes held-requests.range-refusals.lists held-requests.range-refusals.nodes
+                """);
         addRegions(new Region(1, ClusterVersion.V5), "sessions.confirmations sessions.logon-history");
         addRegions(new Region(1, ClusterVersion.V5), """
                 moving-sessions.entry-time

@@ -43,16 +43,13 @@ public final class FirmAccount {
     /** The cost of every report beyond that. The reads are known only afterwards, so this keeps them from coming in bursts. */
     private static final long HISTORY_REPORT_NS = 1_000_000L;
 
-    /** A smaller backlog is that of a cluster that commits. */
-    private static final long MIN_BACKLOG_BYTES = 64 * 1024;
-
     private final VenueLimits limits;
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
     private final TokenBucket historyReads = new TokenBucket(SECOND_NS);
 
     // The firm's part of the gateway's uncommitted records.
-    private long backlogBytes;
+    private final PendingRecordBytes backlog = new PendingRecordBytes();
     private long backlogResponseCount;
 
     private int lastSweepFillNumber;
@@ -106,21 +103,24 @@ public final class FirmAccount {
         return limits.firmWorkRate == 0 || !work.isOverdrawn(nowNs - SHEDDING_BURST_NS / 2);
     }
 
-    /** Counts a response of the gateway itself, whose records take {@code recordBytes}. */
-    void addBacklog(int recordBytes) {
-        if (limits.getBacklogBytes() < MIN_BACKLOG_BYTES) {
-            backlogBytes = 0;
+    /** Counts responses of the gateway itself, whose records take {@code recordBytes} in all. */
+    void addBacklog(int responseCount, int recordBytes) {
+        if (recordBytes <= 0) {
+            return;
+        }
+        if (backlog.estimateBytes(limits.committedPosition) == 0) {
             backlogResponseCount = 0;
         }
-        backlogBytes += recordBytes;
-        backlogResponseCount++;
+        backlog.addBytes(recordBytes, limits.endPosition + recordBytes, limits.committedPosition);
+        backlogResponseCount += responseCount;
     }
 
     /** Tells whether the firm's uncommitted responses would fill a storage budget if they went on. No leader can tell that. */
     boolean exceedsBacklogShare() {
         return backlogResponseCount >= FairShare.MIN_REFUSAL_COUNT
-                && Math.min(backlogBytes, limits.getBacklogBytes()) / FairShare.REFUSALS_TO_FREE_RATIO
-                        > limits.getFreeBacklogBytes();
+                && Math.min(backlog.estimateBytes(limits.committedPosition), (double) limits.getBacklogBytes())
+                                / FairShare.REFUSALS_TO_FREE_RATIO
+                        > Math.max(0, limits.getFreeBacklogBytes());
     }
 
     /** A lower spread takes effect only after a quarter of the last one's validity, so that a short pause gains nothing. */

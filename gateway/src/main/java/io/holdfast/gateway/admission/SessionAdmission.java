@@ -75,9 +75,9 @@ public final class SessionAdmission {
         return venue.isSuspended(sessionId, nowNs) || firm.exceedsBacklogShare();
     }
 
-    /** Counts the {@code recordBytes} that a response of the gateway itself has added to the record stream. */
-    public void onGatewayResponse(int recordBytes) {
-        firm.addBacklog(recordBytes);
+    /** Counts the {@code recordBytes} that responses of the gateway itself have added to the record stream. */
+    public void onGatewayResponse(int responseCount, int recordBytes) {
+        firm.addBacklog(responseCount, recordBytes);
     }
 
     /** Tells whether the connection has sent so much garbled or invalid input that it must get a Logout. */

@@ -19,6 +19,10 @@ public final class VenueLimits {
     /** Until then, a firm that the leader has not named as heavy is light. */
     long heavyFirmsEndNs = Long.MIN_VALUE;
 
+    // Of the gateway's record stream.
+    long committedPosition;
+    long endPosition;
+
     private long lastUpdateNs;
 
     private long backlogBytes;
@@ -49,6 +53,11 @@ public final class VenueLimits {
         if (leaderlessNs > 0 && nowNs - leaderlessNs < expiryNs) {
             expiryNs = nowNs + VALIDITY_NS;
         }
+    }
+
+    public void setRecordPositions(long committedPosition, long endPosition) {
+        this.committedPosition = committedPosition;
+        this.endPosition = endPosition;
     }
 
     public void onBudgetState(BudgetStateDecoder state, long nowNs) {

@@ -25,6 +25,8 @@ final class AdmissionWindow {
     /** Up to this wait, a gateway gains on those whose urgent requests have waited less. */
     private static final double MAX_URGENT_WAIT_NS = 1200e6;
 
+    private static final int LIGHT_FIRM_DIVISOR = 4;
+
     private double limit = MAX_REQUEST_COUNT;
     private long baseRoundNs;
 
@@ -35,9 +37,19 @@ final class AdmissionWindow {
     private int maxInFlightCount;
     private double firmRequestCount;
     private long urgentWaitNs;
+    private boolean isLightFirmOverdue;
 
     boolean hasCapacity(int inFlightCount) {
         return inFlightCount < limit;
+    }
+
+    /** The records of an overload have a window of the same size, and a smaller one while they would delay a light firm. */
+    boolean hasRecordCapacity(int recordCount) {
+        return recordCount < Math.max(MIN_REQUEST_COUNT, isLightFirmOverdue ? limit / LIGHT_FIRM_DIVISOR : limit);
+    }
+
+    void setLightFirmOverdue(boolean isOverdue) {
+        isLightFirmOverdue = isOverdue;
     }
 
     /** Returns the part of the last round that the leader's apply backlog does not explain. */

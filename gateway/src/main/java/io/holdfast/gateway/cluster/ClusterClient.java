@@ -44,6 +44,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    /** Beyond that window, records that requests may pass get the commits of this many intervals. More would queue in a slow link. */
+    private static final int SPARE_WINDOW_INTERVAL_COUNT = 3;
+
     // What an overload adds to the leader's grant: this multiple of it, up to a limit that the leader has room for.
     private static final int OVERLOAD_WINDOW_FACTOR = 3;
     private static final int MAX_OVERLOAD_WINDOW_BYTES = 192 * 1024;
@@ -69,6 +72,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final Recipient recipient = new Recipient();
     private final LeaderWaitClock waitClock = new LeaderWaitClock();
     private final AdmissionWindow admissionWindow = new AdmissionWindow();
+    private final CommitThroughput throughput = new CommitThroughput();
     private final BacklogTracker backlog;
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
@@ -251,6 +255,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         admissionWindow.setUrgentWaitNs(waitNs);
     }
 
+    /** See {@link AdmissionWindow#hasRecordCapacity}. */
+    public void setLightFirmOverdue(boolean isOverdue) {
+        admissionWindow.setLightFirmOverdue(isOverdue);
+    }
+
     /** {@code failoverListener} gets the new term and the duration of each failover that has settled. */
     public void setFailoverListener(LongLongConsumer failoverListener) {
         failoverLog.setListener(failoverListener);
@@ -339,8 +348,13 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                 && admissionWindow.hasCapacity(inFlightRequestCount)
                 && !recipient.isStatusOutdated(environment.getClock().getNanoTime())
                 && inFlight.hasCapacity(
-                        getWindowBytes() + (records.hasDeferredSessions() ? computeRecordWindowBytes() : 0),
+                        getWindowBytes() + (int) Math.min(inFlight.getRecordBytes(), computeRecordWindowBytes()),
                         recordSlotCount);
+    }
+
+    /** Tells whether a record of the session must be transmitted before its next request or Logon. */
+    public boolean isSessionBlocked(int sessionId) {
+        return records.isSessionBlocked(sessionId);
     }
 
     /** Numbers a request, which from now on a matcher may have seen. Only valid inside {@code transmitRequests}. */
@@ -348,6 +362,14 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         noteFirstInFlight();
         inFlightRequestCount++;
         return inFlight.add(buffer, offset, length, 0);
+    }
+
+    public long getCommittedNumber() {
+        return inFlight.getCommittedNumber();
+    }
+
+    public CommitThroughput getThroughput() {
+        return throughput;
     }
 
     public boolean isCommitted(long requestNumber) {
@@ -368,6 +390,17 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     @Override
     public boolean offerRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
+        boolean precedesAllRequests =
+                Math.abs(endPosition) <= records.getBarriers().getSharedPosition();
+        // Any other record leaves the requests half of the window and of the slots.
+        return (precedesAllRequests
+                        || (admissionWindow.hasRecordCapacity(inFlight.getRecordCount())
+                                && inFlight.getRecordCount() < maxInFlightCount / 2
+                                && inFlight.getRecordBytes() < widenRecordWindow(getWindowBytes() / 2)))
+                && tryAddRecord(buffer, offset, length, endPosition);
+    }
+
+    private boolean tryAddRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
         if (!inFlight.hasCapacity(getWindowBytes() + computeRecordWindowBytes(), 0)) {
             return false;
         }
@@ -378,10 +411,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return true;
     }
 
-    /** Deferred records get only the stream's own window, and half of the slots. */
+    /** Deferred records get half of the slots, the stream's own window, and what the requests leave while the leader keeps up. */
     private boolean offerDeferredRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
-        return inFlight.hasCapacity(computeRecordWindowBytes(), maxInFlightCount / 2)
-                && offerRecord(buffer, offset, length, endPosition);
+        int spareBytes = admissionWindow.hasRecordCapacity(inFlight.getRecordCount()) ? getWindowBytes() : 0;
+        return inFlight.hasCapacity(widenRecordWindow(spareBytes), maxInFlightCount / 2)
+                && tryAddRecord(buffer, offset, length, endPosition);
     }
 
     /**
@@ -392,6 +426,12 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return isLeaderOverloaded()
                 ? windowBytes + Math.min(OVERLOAD_WINDOW_FACTOR * windowBytes, MAX_OVERLOAD_WINDOW_BYTES)
                 : windowBytes;
+    }
+
+    /** Returns the record stream's own window, plus as much of {@code spareBytes} as the recent commits justify. */
+    private int widenRecordWindow(int spareBytes) {
+        int ownBytes = computeRecordWindowBytes();
+        return Math.clamp(throughput.sumLastIntervals(SPARE_WINDOW_INTERVAL_COUNT), ownBytes, ownBytes + spareBytes);
     }
 
     private int computeRecordWindowBytes() {
@@ -429,7 +469,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return sentCount;
     }
 
-    /** Transmits the record stream and, once that is drained, the queued requests. Returns the count sent. */
+    /** Transmits the record stream, and the queued requests that need not wait for it. Returns the count sent. */
     public int transmitRequests() {
         Link link = recipient.getLink();
         if (link == null) {
@@ -443,9 +483,14 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             environment.requestWakeUp(lastBatchNs + batchInterval.getIntervalNs());
             return 0;
         }
+        if (!records.isRecovered() || isInOutage()) {
+            records.blockAllRequests();
+        }
         areRecordsTransmitted = records.transmitEntries(this);
-        if (areRecordsTransmitted) {
+        if (records.isBarrierPassed(records.getBarriers().getSharedPosition())) {
             listener.transmitRequests();
+        }
+        if (areRecordsTransmitted) {
             records.transmitDeferredEntries(deferredConsumer);
         }
         int sentCount = matchers.hasOutageBacklog()
@@ -538,14 +583,20 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         }
     }
 
+    private boolean isInOutage() {
+        return isLimitedToRecords || getStallNs() >= Deadlines.MIN_LEADER_WAIT_NS;
+    }
+
     private void updateAdmission() {
-        if (isLimitedToRecords || getStallNs() >= Deadlines.MIN_LEADER_WAIT_NS) {
+        if (isInOutage()) {
             committingSinceNs = nowNs;
+            records.blockAllRequests();
         }
+        throughput.updateIntervals(inFlight.getCommittedBytes(), leader != null && !isInOutage(), nowNs);
         if (leader != null) {
             admissionWindow.updateLimit(
                     leader.applyBacklogNs,
-                    inFlightRequestCount,
+                    Math.max(inFlightRequestCount, inFlight.getRecordCount()),
                     inFlight.getCommittedNumber(),
                     inFlight.getLastNumber(),
                     nowNs);

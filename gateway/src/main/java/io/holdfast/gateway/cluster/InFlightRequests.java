@@ -37,6 +37,8 @@ final class InFlightRequests {
     private long committedNumber;
     private long sentNumber;
     private long lastNumber;
+    private int recordCount;
+    private long recordBytes;
     private long lastRewoundNumber;
     private long sliceCount;
 
@@ -60,6 +62,20 @@ final class InFlightRequests {
 
     long getLastNumber() {
         return lastNumber;
+    }
+
+    /** Returns the size of all requests that have been committed. */
+    long getCommittedBytes() {
+        return bytes.getHead();
+    }
+
+    /** Returns the size of the uncommitted entries of the record stream. */
+    long getRecordBytes() {
+        return recordBytes;
+    }
+
+    int getRecordCount() {
+        return recordCount;
     }
 
     boolean isEmpty() {
@@ -86,6 +102,10 @@ final class InFlightRequests {
         recordPositions[index] = recordPosition;
         expired[index] = false;
         bytes.appendFrame(buffer, offset, length);
+        if (recordPosition != 0) {
+            recordCount++;
+            recordBytes += LENGTH_PREFIX_SIZE + length;
+        }
         return lastNumber;
     }
 
@@ -134,6 +154,12 @@ final class InFlightRequests {
 
     void commitThrough(long number) {
         requireInFlight(number);
+        for (long next = committedNumber + 1; recordCount > 0 && next <= number; next++) {
+            if (getRecordPosition(next) != 0) {
+                recordCount--;
+                recordBytes -= getEndPosition(next) - positions[getIndex(next)];
+            }
+        }
         committedNumber = number;
         sentNumber = Math.max(sentNumber, number);
         bytes.consumeTo(getEndPosition(number));

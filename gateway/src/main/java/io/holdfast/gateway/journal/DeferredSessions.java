@@ -1,11 +1,5 @@
 package io.holdfast.gateway.journal;
 
-import static io.holdfast.protocol.Messages.HEADER_LENGTH;
-
-import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.HeldRequestDecoder;
-import io.holdfast.protocol.sbe.JournalMarkDecoder;
-import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -16,8 +10,7 @@ import org.agrona.collections.Long2LongHashMap;
 final class DeferredSessions {
     private static final long NOT_DEFERRED = Long.MAX_VALUE;
 
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final HeldRequestDecoder held = new HeldRequestDecoder();
+    private final RequestBarriers barriers;
 
     /** By session: the position from which its entries are deferred. */
     private final Long2LongHashMap startPositions = new Long2LongHashMap(NOT_DEFERRED);
@@ -29,6 +22,10 @@ final class DeferredSessions {
     // The ends of the last entry that was transmitted before the deferral or ahead, and of the last such committed one.
     private long sentPosition;
     private long committedPosition;
+
+    DeferredSessions(RequestBarriers barriers) {
+        this.barriers = barriers;
+    }
 
     /** Tells whether the second cursor is in use. */
     boolean isActive() {
@@ -75,7 +72,7 @@ final class DeferredSessions {
 
     /** Tells whether the entry that starts at {@code position}, whose message is at {@code offset}, is left to the first cursor. */
     boolean isDeferredEntry(long position, DirectBuffer buffer, int offset) {
-        return position >= startPositions.get(readSessionId(buffer, offset));
+        return position >= startPositions.get(barriers.readSessionId(buffer, offset));
     }
 
     boolean wasSentAhead(long position, DirectBuffer buffer, int offset) {
@@ -99,18 +96,5 @@ final class DeferredSessions {
         startPositions.clear();
         isEnding = false;
         return true;
-    }
-
-    /** Returns -1 for a mark. The session is the first field of every other message of the stream. */
-    private int readSessionId(DirectBuffer buffer, int offset) {
-        return switch (Messages.getTemplateId(buffer, offset)) {
-            case JournalMarkDecoder.TEMPLATE_ID -> -1;
-            case HeldRequestDecoder.TEMPLATE_ID ->
-                readSessionId(
-                        buffer,
-                        held.wrapAndApplyHeader(buffer, offset, header).limit()
-                                + HeldRequestDecoder.requestHeaderLength());
-            default -> buffer.getInt(offset + HEADER_LENGTH);
-        };
     }
 }

@@ -6,9 +6,11 @@ import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.FallibleTask;
+import io.holdfast.platform.FileCompaction;
 import io.holdfast.platform.Worker;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -43,6 +45,12 @@ final class Journal {
     /** A third, which passes the entries of {@link DeferredSessions}. */
     private JournalReader aheadReader;
 
+    /** The appends of this process that may have an uncommitted entry, and the one before them. */
+    private final ArrayDeque<Append> appends = new ArrayDeque<>();
+
+    /** Where the chunks ended that the last compaction has failed to drop. */
+    private long failedCompactionOffset = FIRST_CHUNK_OFFSET;
+
     private long durableMark;
     private long durablePosition;
     private long endOffset;
@@ -50,6 +58,9 @@ final class Journal {
     private int failureCount;
     private long checkedNs;
     private long readStartNs;
+
+    /** Where a write has ended, in the stream and in the file. */
+    private record Append(long endPosition, long endOffset) {}
 
     Journal(Environment environment) {
         worker = environment.createWorker("journal");
@@ -113,9 +124,7 @@ final class Journal {
      */
     void append(long streamPosition, DirectBuffer entries, int offset, int length) {
         if (!hasChunks()) {
-            reader = new JournalReader(file, readWorker, streamPosition, Map.of());
-            copyReader = new JournalReader(file, readWorker, streamPosition, Map.of());
-            aheadReader = new JournalReader(file, readWorker, streamPosition, Map.of());
+            restartReaders(streamPosition);
         }
         write.entries.putBytes(0, entries, offset, length);
         write.start(durableMark, endOffset, streamPosition + length, length);
@@ -127,9 +136,43 @@ final class Journal {
 
     /** Drops every chunk, unless one is being read. The caller has seen all of them committed. */
     void clear() {
-        if (!reader.isRunning() && !copyReader.isRunning() && !aheadReader.isRunning()) {
+        if (!isReading()) {
             write.start(durableMark, FIRST_CHUNK_OFFSET, durablePosition, 0);
         }
+    }
+
+    /** Starts to drop the committed chunks if they are most of a large file, which a standing backlog keeps from being cleared. */
+    boolean tryCompact(long committedPosition) {
+        Append committed = null;
+        while (!appends.isEmpty() && appends.getFirst().endPosition <= committedPosition) {
+            committed = appends.removeFirst();
+        }
+        if (committed == null) {
+            return false;
+        }
+        appends.addFirst(committed);
+        boolean isDue =
+                FileCompaction.isDue(committed.endOffset - failedCompactionOffset, endOffset - committed.endOffset);
+        if (!isDue || write.isFileDamaged || failureCount > 0 || isReading()) {
+            return false;
+        }
+        write.startCompaction(committed);
+        return true;
+    }
+
+    private boolean isReading() {
+        return reader.isRunning() || copyReader.isRunning() || aheadReader.isRunning();
+    }
+
+    /** No read starts while a write drops chunks. */
+    private long getReadLimitOffset() {
+        return write.running && write.dropsChunks ? FIRST_CHUNK_OFFSET : endOffset;
+    }
+
+    private void restartReaders(long firstChunkPosition) {
+        reader = new JournalReader(file, readWorker, firstChunkPosition, Map.of());
+        copyReader = new JournalReader(file, readWorker, firstChunkPosition, Map.of());
+        aheadReader = new JournalReader(file, readWorker, firstChunkPosition, Map.of());
     }
 
     /** Returns the entries from {@code streamPosition} that have been read so far. Positions must not fall. */
@@ -137,17 +180,17 @@ final class Journal {
         if (!reader.isRunning()) {
             readStartNs = clock.getNanoTime();
         }
-        return reader.readEntries(streamPosition, endOffset);
+        return reader.readEntries(streamPosition, getReadLimitOffset());
     }
 
     /** Like {@link #readEntries}, with a position of its own. */
     ByteQueue readEntriesToCopy(long streamPosition) {
-        return copyReader.readEntries(streamPosition, endOffset);
+        return copyReader.readEntries(streamPosition, getReadLimitOffset());
     }
 
     /** Like {@link #readEntries}, with a position of its own. */
     ByteQueue readEntriesAhead(long streamPosition) {
-        return aheadReader.readEntries(streamPosition, endOffset);
+        return aheadReader.readEntries(streamPosition, getReadLimitOffset());
     }
 
     private final class WriteTask {
@@ -156,6 +199,7 @@ final class Journal {
         private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
         private int entriesLength;
         private boolean running;
+        private boolean dropsChunks;
         private long mark;
         private long appendOffset;
         private long startNs;
@@ -169,11 +213,44 @@ final class Journal {
             this.appendOffset = appendOffset;
             this.endPosition = endPosition;
             this.entriesLength = entriesLength;
+            dropsChunks = appendOffset < endOffset;
+            mayHaveMark |= mark != 0;
+            submitTask(task);
+        }
+
+        /** Drops the chunks through {@code committed}. A failure leaves the journal as it was, so it is not bypassed for one. */
+        void startCompaction(Append committed) {
+            dropsChunks = true;
+            submitTask(new FallibleTask(
+                    () -> {
+                        file.dropChunksBefore(committed.endOffset, endOffset, durableMark);
+                        return 0;
+                    },
+                    (_, failure) -> onCompacted(committed, failure)));
+        }
+
+        private void submitTask(Worker.Task nextTask) {
             running = true;
             startNs = clock.getNanoTime();
             observedNs = 0;
-            mayHaveMark |= mark != 0;
-            worker.submit(task);
+            worker.submit(nextTask);
+        }
+
+        private void onCompacted(Append committed, @Nullable UncheckedIOException failure) {
+            running = false;
+            if (failure != null) {
+                failedCompactionOffset = committed.endOffset;
+                LOG.warn("Cannot compact the journal: {}", failure.getMessage());
+                return;
+            }
+            long droppedBytes = committed.endOffset - FIRST_CHUNK_OFFSET;
+            endOffset -= droppedBytes;
+            failedCompactionOffset = FIRST_CHUNK_OFFSET;
+            for (int count = appends.size(); count > 0; count--) {
+                Append append = appends.removeFirst();
+                appends.add(new Append(append.endPosition, append.endOffset - droppedBytes));
+            }
+            restartReaders(committed.endPosition);
         }
 
         private long writeFile() {
@@ -199,6 +276,12 @@ final class Journal {
                 durableMark = mark;
                 durablePosition = endPosition;
                 endOffset = nextEndOffset;
+                if (entriesLength > 0) {
+                    appends.add(new Append(endPosition, endOffset));
+                } else if (!hasChunks()) {
+                    appends.clear();
+                    failedCompactionOffset = FIRST_CHUNK_OFFSET;
+                }
             } else if (failureCount++ == 0) {
                 LOG.warn("Cannot write the journal: {}", failure.getMessage());
             }

@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 import io.holdfast.platform.ChunkFile;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileCompaction;
 import io.holdfast.platform.UnsupportedVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,21 +110,42 @@ final class JournalFile {
         return endOffset;
     }
 
-    /** Writes the whole block, because a partial write must first read it, and so could never replace a bad one. */
     void writeHeader(long mark, long endOffset) {
+        DiskFile opened = openFile();
+        writeHeader(opened, PATH, mark, endOffset);
+        opened.sync();
+    }
+
+    /** Writes the whole block, because a partial write must first read it, and so could never replace a bad one. */
+    private void writeHeader(DiskFile target, String path, long mark, long endOffset) {
         header.clear()
                 .limit(HEADER_LENGTH)
                 .putInt(MAGIC_OFFSET, MAGIC)
                 .putInt(VERSION_OFFSET, FORMAT_VERSION)
                 .putLong(MARK_OFFSET, mark)
                 .putLong(END_OFFSET_OFFSET, endOffset);
-        DiskFile opened = openFile();
         if (header.clear().getLong(CREATION_TIME_OFFSET) == 0) {
-            header.putLong(CREATION_TIME_OFFSET, disk.getCreationTimeNs(PATH));
+            header.putLong(CREATION_TIME_OFFSET, disk.getCreationTimeNs(path));
         }
         ChunkFile.putChecksum(header.limit(HEADER_LENGTH));
-        opened.write(header.clear(), 0);
-        opened.sync();
+        target.write(header.clear(), 0);
+    }
+
+    /** Makes the chunk at {@code startOffset} the first one. No read may run. The next use of the file syncs its directory. */
+    void dropChunksBefore(long startOffset, long endOffset, long mark) {
+        long nextEndOffset = FIRST_CHUNK_OFFSET + endOffset - startOffset;
+        closeFile();
+        try {
+            FileCompaction.compactFile(
+                    disk,
+                    PATH,
+                    startOffset,
+                    endOffset,
+                    FIRST_CHUNK_OFFSET,
+                    (target, path) -> writeHeader(target, path, mark, nextEndOffset));
+        } finally {
+            closeFile();
+        }
     }
 
     void deleteChunks() {
@@ -132,12 +154,17 @@ final class JournalFile {
 
     /** Keeps a damaged journal for the operator. The next write starts a new file. */
     void setFileAside() {
+        closeFile();
+        disk.renameFile(PATH, DAMAGED_PATH);
+    }
+
+    /** Also forgets the file's creation time. */
+    private void closeFile() {
         DiskFile current = file.getAndSet(null);
         if (current != null) {
             current.close();
         }
         header.clear().putLong(CREATION_TIME_OFFSET, 0);
-        disk.renameFile(PATH, DAMAGED_PATH);
     }
 
     /** A read may run beside a write. No lock is held, because a disk call may hang. */

@@ -38,7 +38,8 @@ public final class RecordStream {
     private final ByteQueue unreleased;
     private final UnsafeBuffer markBuffer = new UnsafeBuffer(new byte[HEADER_LENGTH + JournalMarkEncoder.BLOCK_LENGTH]);
     private final JournalMarkEncoder markEncoder = new JournalMarkEncoder();
-    private final DeferredSessions deferred = new DeferredSessions();
+    private final RequestBarriers barriers = new RequestBarriers();
+    private final DeferredSessions deferred = new DeferredSessions(barriers);
     private long recoveredEndPosition;
     private long transmitPosition;
     /** The end of the last entry that was transmitted in its turn. */
@@ -163,13 +164,36 @@ public final class RecordStream {
         return unreleased.getTail() - getUrgentCommittedPosition();
     }
 
+    public long getTransmitPosition() {
+        return transmitPosition;
+    }
+
     public boolean isTransmitted(long position) {
         return position <= transmitPosition;
     }
 
-    /** Lets the other sessions' entries and requests pass those of {@code sessionId} from {@code startPosition} on. */
+    public RequestBarriers getBarriers() {
+        return barriers;
+    }
+
+    /** Makes the entries so far precede the requests of all sessions. */
+    public void blockAllRequests() {
+        barriers.setSharedPosition(unreleased.getTail());
+    }
+
+    /** Tells whether the entries through {@code position} are transmitted, apart from those of deferred sessions. */
+    public boolean isBarrierPassed(long position) {
+        return position <= transmitPosition || (deferred.isActive() && position <= deferred.getAheadPosition());
+    }
+
+    /** Tells whether an untransmitted entry of the session must precede its requests and Logons. */
+    public boolean isSessionBlocked(int sessionId) {
+        return transmitPosition < unreleased.getTail() && !isBarrierPassed(barriers.getSessionPosition(sessionId));
+    }
+
+    /** Lets the other sessions pass the entries of {@code sessionId} from {@code startPosition} on, while they wait for an outage's. */
     public boolean tryDeferSession(int sessionId, long startPosition) {
-        if (isRecovered()) {
+        if (isRecovered() && !isTransmitted(barriers.getSharedPosition())) {
             deferred.addSession(sessionId, startPosition, transmitPosition, sentPosition);
         }
         return isDeferred(sessionId);
@@ -177,11 +201,10 @@ public final class RecordStream {
 
     /** From now on, no request is transmitted before the session's entries. */
     public void endDeferral(int sessionId) {
+        if (isDeferred(sessionId)) {
+            blockAllRequests();
+        }
         deferred.removeSession(sessionId, transmitPosition);
-    }
-
-    public boolean hasDeferredSessions() {
-        return deferred.isActive();
     }
 
     /** Such a session must transmit no request. */
@@ -205,6 +228,7 @@ public final class RecordStream {
     /** Appends one request and returns the position at which it ends. */
     public long append(DirectBuffer buffer, int offset, int length) {
         unreleased.appendFrame(buffer, offset, length);
+        barriers.onEntryAppended(buffer, offset, unreleased.getTail());
         return unreleased.getTail();
     }
 
@@ -234,6 +258,8 @@ public final class RecordStream {
     }
 
     private boolean transmitAhead(EntryConsumer consumer) {
+        // Only the journal releases an entry that is committed ahead.
+        skipCommitWait();
         for (long position; (position = deferred.getAheadPosition()) < unreleased.getTail(); ) {
             ByteQueue source = position >= unreleased.getHead() ? unreleased : journal.readEntriesAhead(position);
             if (source.isEmpty()) {
@@ -249,8 +275,6 @@ public final class RecordStream {
             }
             deferred.onEntryPassed(endPosition, isDue);
         }
-        // Only the journal releases an entry that is committed ahead.
-        skipCommitWait();
         return true;
     }
 
@@ -354,6 +378,8 @@ public final class RecordStream {
         } else if (journal.hasChunks() && committedPosition >= journal.getDurablePosition()) {
             // Clearing precedes appending, so that the chunks on disk always form one contiguous range of the stream.
             journal.clear();
+        } else if (!isBypassed && journal.tryCompact(committedPosition)) {
+            LOG.debug("Compacting the journal up to position {}", committedPosition);
         } else if (isJournalWriteDue(nowNs)) {
             lastJournalWriteNs = nowNs;
             journal.append(

@@ -186,6 +186,10 @@ public final class LogonService {
     /** Submits the Logons that are ready, within the cluster client's window. */
     public void transmitLogons() {
         while (!transmitQueue.isEmpty() && inFlightCount < MAX_LOGONS_IN_FLIGHT && client.hasWindow()) {
+            PendingLogon.Claim claim = transmitQueue.element().claim;
+            if (claim != null && client.isSessionBlocked(claim.entry().getSessionId())) {
+                return;
+            }
             PendingLogon pending = transmitQueue.remove();
             // A connection that waited in the backlog of a paused gateway is usually closed by now.
             pending.socket.onReadable();

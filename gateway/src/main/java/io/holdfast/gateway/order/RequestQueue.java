@@ -5,6 +5,7 @@ import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.function.IntConsumer;
 import org.agrona.MutableDirectBuffer;
 
 /** One session's OrderRequests from arrival until their first response, oldest first. The transmitted ones lead. */
@@ -28,6 +29,7 @@ public final class RequestQueue {
     private long transmitPosition;
     private long urgentEndPosition;
     private int untransmittedCancelCount;
+    private int untransmittedAmendmentBytes;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
     public RequestQueue(ByteBudget budget) {
@@ -64,13 +66,17 @@ public final class RequestQueue {
         getBuffer().putLong(offset + WAIT_CLOCK_OFFSET, waitClockNs);
         getBuffer().putShort(offset + LENGTH_OFFSET, (short) length);
         getBuffer().putByte(offset + IS_EXCESS_OFFSET, (byte) (isExcess ? 1 : 0));
-        untransmittedCancelCount += isCancel(offset) ? 1 : 0;
+        countUntransmitted(offset, 1);
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
-    /** Requires {@link #hasUntransmitted}, as the next one does. */
+    /** Requires {@link #hasUntransmitted}, as the next two do. */
     public long getNextArrivalNs() {
         return getBuffer().getLong(entries.getOffset(transmitPosition) + ARRIVAL_OFFSET);
+    }
+
+    public long getNextSeqNum() {
+        return getBuffer().getLong(entries.getOffset(transmitPosition) + SEQ_NUM_OFFSET);
     }
 
     public long getNextWaitClockNs() {
@@ -102,6 +108,19 @@ public final class RequestQueue {
         return hasUntransmitted() && isCancel(entries.getOffset(transmitPosition));
     }
 
+    /** Returns the size of the untransmitted cancels, mass cancels and replaces. */
+    public int getUntransmittedAmendmentBytes() {
+        return untransmittedAmendmentBytes;
+    }
+
+    private void countUntransmitted(int entryOffset, int sign) {
+        int offset = entryOffset + ENTRY_HEADER_LENGTH;
+        if (!isOrderOrQuery(offset)) {
+            untransmittedAmendmentBytes += sign * getLength(offset);
+            untransmittedCancelCount += isCancel(entryOffset) ? sign : 0;
+        }
+    }
+
     private boolean isCancel(int entryOffset) {
         byte type = getBuffer().getByte(entryOffset + ENTRY_HEADER_LENGTH + REQUEST_TYPE_OFFSET);
         return type == RequestType.CANCEL.value() || type == RequestType.MASS_CANCEL.value();
@@ -118,7 +137,7 @@ public final class RequestQueue {
 
     public void transmitNext(RequestSubmitter submitter) {
         int offset = entries.getOffset(transmitPosition);
-        untransmittedCancelCount -= isCancel(offset) ? 1 : 0;
+        countUntransmitted(offset, -1);
         int length = getBuffer().getShort(offset + LENGTH_OFFSET);
         long requestNumber = submitter.submit(getBuffer(), offset + ENTRY_HEADER_LENGTH, length);
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
@@ -129,6 +148,17 @@ public final class RequestQueue {
     /** Returns the offset of the first untransmitted request, or {@link #NO_OFFSET}. */
     public int findFirstUntransmitted() {
         return hasUntransmitted() ? entries.getOffset(transmitPosition) + ENTRY_HEADER_LENGTH : NO_OFFSET;
+    }
+
+    /** Passes the offset of each request whose number is above {@code committedNumber} to {@code consumer}. */
+    public void forEachInFlight(long committedNumber, IntConsumer consumer) {
+        for (long position = entries.getHead(); position < transmitPosition; ) {
+            int offset = entries.getOffset(position);
+            if (getBuffer().getLong(offset + REQUEST_NUMBER_OFFSET) > committedNumber) {
+                consumer.accept(offset + ENTRY_HEADER_LENGTH);
+            }
+            position += ENTRY_HEADER_LENGTH + getBuffer().getShort(offset + LENGTH_OFFSET);
+        }
     }
 
     /** Returns the offset of the untransmitted request after the one at {@code offset}, or {@link #NO_OFFSET}. */
@@ -151,6 +181,7 @@ public final class RequestQueue {
 
     /** Excludes the untransmitted request at {@code offset} from transmission. */
     public void markRefused(int offset) {
+        countUntransmitted(offset - ENTRY_HEADER_LENGTH, -1);
         getBuffer().putLong(offset - ENTRY_HEADER_LENGTH + REQUEST_NUMBER_OFFSET, REFUSED);
         skipRefused();
     }
@@ -209,7 +240,9 @@ public final class RequestQueue {
     }
 
     public void removeHead() {
-        untransmittedCancelCount -= getHeadRequestNumber() == 0 && isCancel(entries.getHeadOffset()) ? 1 : 0;
+        if (getHeadRequestNumber() == 0) {
+            countUntransmitted(entries.getHeadOffset(), -1);
+        }
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
         skipRefused();

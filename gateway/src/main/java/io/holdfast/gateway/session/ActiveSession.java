@@ -320,6 +320,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         return queueWaitNs + inputBacklog.getWaitNs() >= Deadlines.MAX_QUEUE_WAIT_NS && flow.hasNextWaitedForLeader();
     }
 
+    /** Returns for how long the next message has waited in the socket. */
+    long getInputWaitNs() {
+        return inputBacklog.getWaitNs();
+    }
+
     /** Does what has become possible. Returns true while the session waits for something that sends it no event. */
     boolean doWork() {
         if (state == State.FINISHED) {

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.admission.FirmAccount;
+import io.holdfast.gateway.admission.PendingRecordBytes;
 import java.util.ArrayDeque;
 
 /** One firm's sessions that have untransmitted requests, in round-robin order, and its position in the {@link TransmitScheduler}. */
@@ -28,6 +29,11 @@ final class FirmQueue implements Comparable<FirmQueue> {
 
     /** The last scan that found none of its requests overdue. */
     long promptNs;
+
+    // Its part of the backlog, which {@link BacklogCredit} maintains.
+    final PendingRecordBytes recordBytes = new PendingRecordBytes();
+    long queuedBytes;
+    boolean isActive;
 
     private double spread;
     private long heavyEndNs = Long.MIN_VALUE;

@@ -89,6 +89,7 @@ final class LateResponder {
             SessionOutput output,
             boolean isConnected) {
         long backlogBytes = records.getUnreservedBytes();
+        long startPosition = records.getEndPosition();
         long firstSeqNum = outbound.getNextSeqNum();
         if (!isConnected) {
             flow.removeMassQueries();
@@ -99,10 +100,12 @@ final class LateResponder {
             respondToDueRequests(flow, orders, outbound, output, isConnected);
         }
         run.finishRun(outbound);
-        if (outbound.getNextSeqNum() != firstSeqNum) {
+        int responseCount = (int) (outbound.getNextSeqNum() - firstSeqNum);
+        if (responseCount > 0) {
             records.skipCommitWait();
         }
-        flow.chargeLateResponse(records.getUnreservedBytes() - backlogBytes);
+        flow.chargeRecords(startPosition);
+        flow.chargeLateResponse(responseCount, records.getUnreservedBytes() - backlogBytes);
     }
 
     private void respondToDueRequests(

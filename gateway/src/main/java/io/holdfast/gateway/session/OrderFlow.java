@@ -9,6 +9,7 @@ import io.holdfast.fix.venue.RequestTranslator;
 import io.holdfast.gateway.admission.SessionAdmission;
 import io.holdfast.gateway.buffer.ByteBudget;
 import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
@@ -33,10 +34,6 @@ final class OrderFlow {
     /** After this long without progress, the leader is asked whether a mass query still waits for its turn. */
     private static final long MASS_QUERY_POLL_DELAY_NS = 250_000_000L;
 
-    /** The busiest session of a venue at three times its capacity sends fewer until their notices are due. */
-    private static final int MAX_CANCEL_BACKLOG_COUNT = 8192;
-
-    private static final long MAX_CANCEL_BACKLOG_NS = 500_000_000L;
     private static final int WAIT_DECAY_DIVISOR = 8;
     /** A busy gateway's recovery takes up to a third of the outage. A request that could not wait for its end is refused before it. */
     private static final int BUSY_WAIT_DECAY_DIVISOR = 3;
@@ -46,6 +43,10 @@ final class OrderFlow {
 
     private final LoopClock clock;
     private final ClusterClient client;
+    private final RecordStream records;
+    private final BacklogCredit credit;
+    private final FirmQueue firm;
+    private final RefusalBarriers refusalBarriers;
     private final RequestTranslator translator;
     private final ByteBudget totalQueued;
     private final ByteBudget bufferBudget;
@@ -71,6 +72,10 @@ final class OrderFlow {
 
     private long lastAnsweredSeqNum;
 
+    // The queued bytes that the firm has been charged for, and the end of the last charged record.
+    private int chargedBytes;
+    private long recordEndPosition;
+
     private long lastMassQuerySeqNum;
     /** When the mass queries were last known to wait only for their turn or for the broker. */
     private long massQueryProgressNs;
@@ -81,6 +86,8 @@ final class OrderFlow {
     OrderFlow(
             LoopClock clock,
             ClusterClient client,
+            RecordStream records,
+            BacklogCredit credit,
             RequestTranslator translator,
             ByteBudget totalQueued,
             GatewayMetrics metrics,
@@ -96,7 +103,11 @@ final class OrderFlow {
         this.translator = translator;
         this.totalQueued = totalQueued;
         this.metrics = metrics;
+        this.records = records;
+        this.credit = credit;
+        refusalBarriers = new RefusalBarriers(records);
         entry = logon.entry();
+        firm = entry.getFirm().queue();
         firmRequests = metrics.getFirmRequests(entry.getDefinition().firm());
         admission = entry.getAdmission();
         grant = logon.grant();
@@ -112,6 +123,10 @@ final class OrderFlow {
         return queue;
     }
 
+    int getSessionId() {
+        return entry.getSessionId();
+    }
+
     RecordDeferrer getDeferrer() {
         return deferrer;
     }
@@ -125,29 +140,46 @@ final class OrderFlow {
         return lastOrderSeqNum > lastAnsweredSeqNum;
     }
 
-    void chargeLateResponse(long recordBytes) {
-        admission.onGatewayResponse((int) recordBytes);
+    void chargeLateResponse(int responseCount, long recordBytes) {
+        admission.onGatewayResponse(responseCount, (int) recordBytes);
         deferrer.onRecordsAppended(recordBytes);
     }
 
-    /** Tells whether a request waits only for the window. */
+    /** Charges the stream's entries from {@code startPosition} on, which are all of this session. */
+    void chargeRecords(long startPosition) {
+        if (records.getEndPosition() > startPosition) {
+            recordEndPosition = records.getEndPosition();
+            credit.addRecordBytes(firm, recordEndPosition - startPosition);
+        }
+    }
+
+    RefusalBarriers getRefusalBarriers() {
+        return refusalBarriers;
+    }
+
+    /** Tells whether the first untransmitted request must follow a record that is not transmitted either. */
+    boolean isBlockedByRecords() {
+        return hasUntransmitted()
+                && (records.isSessionBlocked(entry.getSessionId())
+                        || refusalBarriers.isRequestBlocked(queue.getNextSeqNum()));
+    }
+
+    /** Tells whether a request waits only for the window, or for {@link #isBlockedByRecords}. */
     boolean hasUntransmitted() {
         return queue.hasUntransmitted() && !deferrer.isDeferred();
     }
 
-    /** Tells whether the next message must stay unread, for lack of memory or because the gateway is behind with the answers. */
+    /** Tells whether the next message must stay unread, for lack of memory or credit, or because the gateway is behind with the answers. */
     boolean isFull() {
         return queue.getSizeBytes() + massQueries.getSizeBytes()
                         >= bufferBudget.limitSize(totalQueued.limitSize(MAX_QUEUED_BYTES))
                 || (client.getLeaderLink() != null && isHeadPastDeadline() && !hasHeadWaitedForLeader())
-                || hasCancelBacklog();
+                || (hasBacklog() && !credit.pollCredit(firm));
     }
 
-    /** Such cancels exceed their firm's share. More of them would become late, and their holds would go ahead of all other firms. */
-    private boolean hasCancelBacklog() {
-        return queue.getUntransmittedCancelCount() >= MAX_CANCEL_BACKLOG_COUNT
-                && admission.isShedding()
-                && Math.min(getTransmitWaitNs(), client.getCommittingNs()) >= MAX_CANCEL_BACKLOG_NS;
+    /** A session without a backlog of its own is read whatever the firm's other sessions send. */
+    private boolean hasBacklog() {
+        return queue.getUntransmittedAmendmentBytes() > 0 || !records.isTransmitted(recordEndPosition);
     }
 
     /** Returns the inbound number of the oldest request without a response, or {@code defaultSeqNum}. */
@@ -214,6 +246,7 @@ final class OrderFlow {
 
     void transmitNext(RequestSubmitter submitter) {
         queue.transmitNext(submitter);
+        chargeAmendments();
     }
 
     /** Returns the age of the first untransmitted request, or 0. */
@@ -441,5 +474,13 @@ final class OrderFlow {
 
     private void accountQueuedBytes(int sizeBefore) {
         totalQueued.addBytes(queue.getSizeBytes() - sizeBefore);
+        chargeAmendments();
+    }
+
+    private void chargeAmendments() {
+        if (queue.getUntransmittedAmendmentBytes() != chargedBytes) {
+            credit.addQueuedBytes(firm, queue.getUntransmittedAmendmentBytes() - chargedBytes);
+            chargedBytes = queue.getUntransmittedAmendmentBytes();
+        }
     }
 }

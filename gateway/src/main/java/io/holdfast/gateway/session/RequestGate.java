@@ -124,7 +124,9 @@ record RequestGate(
 
     private void sendReject(int length) {
         outbound.sendLocalMessage(rejects.getBuffer(), length);
-        entry.getAdmission().onGatewayResponse(Messages.HEADER_LENGTH + SequenceRecordEncoder.BLOCK_LENGTH + length);
+        entry.getAdmission()
+                .onGatewayResponse(
+                        /* responseCount= */ 1, Messages.HEADER_LENGTH + SequenceRecordEncoder.BLOCK_LENGTH + length);
     }
 
     /** Returns false only if the cancel or mass cancel is certain to find no live order, and has had no outcome before. */

@@ -42,11 +42,13 @@ final class RequestShedder {
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
     private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+    private final ExpandableArrayBuffer refusalBytes = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer heldBytes = new ExpandableArrayBuffer();
     private final HeldRequestEncoder held = new HeldRequestEncoder();
 
-    /** Of the ClOrdIDs and OrigClOrdIDs of the requests that the current call has kept. */
+    // The keys of the ClOrdIDs and OrigClOrdIDs of the requests that are in flight, or that the current call has kept.
     private final LongHashSet keptKeys = new LongHashSet();
+    private final LongHashSet keptOrigKeys = new LongHashSet();
 
     /** The number that the reject of a request will get, while that request is leaving the queue. Otherwise 0. */
     private long currentRejectSeqNum;
@@ -68,8 +70,15 @@ final class RequestShedder {
             OutboundSequence outbound,
             SessionOutput output) {
         RequestQueue queue = flow.getQueue();
-        long backlogBytes = records.getUncommittedBytes();
+        int sessionId = flow.getSessionId();
+        long barrierPosition = records.getBarriers().getSessionPosition(sessionId);
+        long startPosition = records.getEndPosition();
+        long firstSeqNum = Long.MAX_VALUE;
         int refusedCount = 0;
+        queue.forEachInFlight(client.getCommittedNumber(), inFlightOffset -> {
+            wrapRequest(queue, inFlightOffset);
+            addKeptKeys(orders.getCache());
+        });
         int offset = queue.findFirstUntransmitted();
         while (offset != RequestQueue.NO_OFFSET && canRefuseMore(output)) {
             int nextOffset = queue.findNextUntransmitted(offset);
@@ -80,6 +89,7 @@ final class RequestShedder {
                 break;
             }
             if (action == RefusalPolicy.Action.REFUSE) {
+                firstSeqNum = Math.min(firstSeqNum, request.inboundSeqNum());
                 refuseRequest(flow, offset, orders.getCache(), outbound);
                 refusedCount++;
             } else {
@@ -88,8 +98,14 @@ final class RequestShedder {
             offset = nextOffset;
         }
         run.finishRun(outbound);
-        flow.chargeLateResponse(records.getUncommittedBytes() - backlogBytes);
-        clearKeptKeys();
+        if (refusedCount > 0) {
+            records.getBarriers().resetSessionPosition(sessionId, barrierPosition);
+            flow.getRefusalBarriers().addRun(firstSeqNum);
+            flow.chargeRecords(startPosition);
+            flow.chargeLateResponse(refusedCount, records.getEndPosition() - startPosition);
+        }
+        clearKeys(keptKeys);
+        clearKeys(keptOrigKeys);
         return refusedCount;
     }
 
@@ -118,30 +134,34 @@ final class RequestShedder {
         request.wrapOrigClOrdId(origClOrdId);
     }
 
-    /** The matchers learn of a refused replace before the kept requests, which must not change where a ClOrdID leads. */
+    /**
+     * The matchers learn of a refused replace before the kept requests, and after a crash or a move also before those in flight.
+     * That must not change where a ClOrdID leads.
+     */
     private boolean canRefuse(OrderCache cache) {
         return LateResponder.canRefuse(request, /* isTransmitted= */ false)
                 && (request.requestType() != RequestType.REPLACE
-                        || !(isKept(cache, clOrdId) || isKept(cache, origClOrdId)));
+                        || !(shedReplaces.isFull()
+                                || containsText(keptKeys, cache, clOrdId)
+                                || containsText(keptKeys, cache, origClOrdId)
+                                || containsText(keptOrigKeys, cache, clOrdId)));
     }
 
-    private boolean isKept(OrderCache cache, DirectBuffer text) {
-        return !keptKeys.isEmpty()
-                && text.capacity() > 0
-                && keptKeys.contains(cache.computeKey(text, 0, text.capacity()));
+    private static boolean containsText(LongHashSet keys, OrderCache cache, DirectBuffer text) {
+        return !keys.isEmpty() && text.capacity() > 0 && keys.contains(cache.computeKey(text, 0, text.capacity()));
     }
 
     private void addKeptKeys(OrderCache cache) {
         keptKeys.add(cache.computeKey(clOrdId, 0, clOrdId.capacity()));
-        keptKeys.add(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
+        keptOrigKeys.add(cache.computeKey(origClOrdId, 0, origClOrdId.capacity()));
     }
 
     /** Clearing takes time in proportion to the capacity, which one long queue must not leave high. */
-    private void clearKeptKeys() {
-        boolean isOversized = keptKeys.size() > MAX_RETAINED_KEY_COUNT;
-        keptKeys.clear();
+    private static void clearKeys(LongHashSet keys) {
+        boolean isOversized = keys.size() > MAX_RETAINED_KEY_COUNT;
+        keys.clear();
         if (isOversized) {
-            keptKeys.compact();
+            keys.compact();
         }
     }
 
@@ -159,13 +179,23 @@ final class RequestShedder {
 
     /** It precedes the reject's record, so it is durable before the reject. It has no copy, because a leader commits it. */
     private void appendRefusedReplace(OrderCache cache, OutboundSequence outbound) {
-        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
+        request.sbeRewind().skipClOrdId();
+        request.skipOrigClOrdId();
+        request.skipSymbol();
+        request.skipAccount();
+        // The matchers store only its ClOrdID, so the attributes would only take the window.
+        refusalBytes.putBytes(0, requestBytes, 0, request.limit());
+        requestEditor
+                .wrap(refusalBytes, HEADER_LENGTH)
+                .refusal(Reason.BUSINESS_REJECTED)
+                .limit(request.limit());
+        requestEditor.putAttributes(refusalBytes, 0, 0);
         held.wrapAndApplyHeader(heldBytes, 0, headerEncoder)
                 .logonId(outbound.getLogonId())
                 .firstSeqNum(Messages.UNORDERED_FIRST_SEQ_NUM)
                 .orderId(0)
                 .isClOrdIdInUse(Flag.FALSE)
-                .putRequest(requestBytes, 0, requestBytes.capacity());
+                .putRequest(refusalBytes, 0, requestEditor.limit());
         shedReplaces.appendRecord(
                 request.sessionId(),
                 cache.computeKey(clOrdId, 0, clOrdId.capacity()),

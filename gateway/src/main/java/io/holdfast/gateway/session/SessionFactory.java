@@ -47,6 +47,7 @@ public final class SessionFactory {
     private final ResponseRun run;
     private final CancelClassifier cancels;
     private final RequestShedder shedder;
+    private final BacklogCredit credit;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final OrderTracker orderTracker;
@@ -91,6 +92,7 @@ public final class SessionFactory {
         lateResponder = new LateResponder(
                 clock, client, records, run, cancels, copySender, shedReplaces, orderTracker, metrics);
         shedder = new RequestShedder(clock, client, records, run, shedReplaces);
+        credit = new BacklogCredit(client, records, clock.getNowNs());
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
 
@@ -112,6 +114,10 @@ public final class SessionFactory {
                 host, identity, rules, logon.request(), logon.grant().nextInboundSeqNum(), clock.getNowNs());
     }
 
+    BacklogCredit getCredit() {
+        return credit;
+    }
+
     RequestShedder getShedder() {
         return shedder;
     }
@@ -120,6 +126,8 @@ public final class SessionFactory {
         return new OrderFlow(
                 clock,
                 client,
+                records,
+                credit,
                 translator,
                 totalQueued,
                 metrics,

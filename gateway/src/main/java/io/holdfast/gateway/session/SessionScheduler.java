@@ -155,6 +155,7 @@ public final class SessionScheduler {
     /** Runs the timers that are due, then the sessions that have work. Returns how many of them had no turn. */
     public int doWork(long nowNs) {
         mover.logOutNextIfDue(client.getLeaderLink() != null, nowNs);
+        factory.getCredit().pollTimer(nowNs);
         shedding.shedRequests();
         runTimers(nowNs);
         while (!closingPositions.isEmpty() && closingPositions.peekLong() <= records.getCommittedPosition()) {

@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * request can be applied before them. One that such a request depends on is therefore copied ahead of it.
  */
 final class ShedReplaces {
+    /** About 25 MB. */
+    private static final int MAX_ENTRY_COUNT = 1 << 16;
+
     private record Key(int sessionId, long clOrdIdKey) {}
 
     private record Entry(long origClOrdIdKey, DirectBuffer heldRequest, long endPosition) {}
@@ -31,7 +34,6 @@ final class ShedReplaces {
 
     /** Appends the HeldRequest at the start of {@code buffer} to the record stream. The first use of a ClOrdID keeps it. */
     void appendRecord(int sessionId, long clOrdIdKey, long origClOrdIdKey, DirectBuffer buffer, int length) {
-        removeCommitted();
         UnsafeBuffer heldRequest = new UnsafeBuffer(new byte[length]);
         heldRequest.putBytes(0, buffer, 0, length);
         Entry entry = new Entry(origClOrdIdKey, heldRequest, records.append(buffer, 0, length));
@@ -50,6 +52,11 @@ final class ShedReplaces {
         for (Entry entry : chain) {
             copySender.holdRequest(entry.heldRequest, entry.heldRequest.capacity(), nowNs);
         }
+    }
+
+    boolean isFull() {
+        removeCommitted();
+        return entries.size() >= MAX_ENTRY_COUNT;
     }
 
     boolean isEmpty() {

@@ -1,6 +1,5 @@
 package io.holdfast.gateway.session;
 
-import io.holdfast.gateway.admission.FirmAccount;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.metrics.GatewayMetrics;
 import io.holdfast.gateway.order.RequestQueue;
@@ -51,6 +50,7 @@ final class SheddingPolicy {
     private int scanRejectCount;
     private long urgentWaitNs;
     private long cancelRunWaitNs;
+    private boolean isLightFirmOverdue;
 
     SheddingPolicy(ClusterClient client, LoopClock clock, TransmitScheduler scheduler, GatewayMetrics metrics) {
         this.metrics = metrics;
@@ -96,36 +96,51 @@ final class SheddingPolicy {
             scanRejectCount = 0;
             cancelRunWaitNs = Math.clamp(urgentWaitNs / 2, MIN_CANCEL_RUN_WAIT_NS, MAX_CANCEL_RUN_WAIT_NS);
             urgentWaitNs = 0;
+            isLightFirmOverdue = false;
             for (FirmQueue firm : scheduler.getWaitingFirms()) {
                 scanFirm(firm, nowNs);
             }
+            for (ActiveSession session : scheduler.getBlockedSessions()) {
+                shedIfOverdue(session, nowNs);
+            }
             client.setUrgentWaitNs(urgentWaitNs);
+            client.setLightFirmOverdue(isLightFirmOverdue);
         }
     }
 
     private void scanFirm(FirmQueue firm, long nowNs) {
-        FirmAccount account = firm.account;
         boolean isOverdue = false;
         for (ActiveSession session : firm.sessions) {
-            long waitNs = Math.min(session.getFlow().getTransmitWaitNs(), client.getCommittingNs());
-            if (waitNs < TransmitScheduler.OVERDUE_NS) {
+            long waitNs = shedIfOverdue(session, nowNs);
+            if (waitNs == 0) {
                 continue;
             }
             isOverdue = true;
-            if (exceedsOverloadShare(firm, nowNs) || session.hasWaitedTooLong(waitNs)) {
-                account.startShedding();
-            }
-            if (account.isShedding() && isRunDue(session, waitNs, nowNs)) {
-                shedQueue(session, nowNs);
-            }
             scheduler.scheduleOverdueSession(session);
             if (session.queuedAsOverdue || scheduler.isLight(firm)) {
                 urgentWaitNs = Math.max(urgentWaitNs, waitNs);
             }
         }
+        isLightFirmOverdue |= isOverdue && scheduler.isLight(firm);
         if (!isOverdue) {
             firm.promptNs = nowNs;
         }
+    }
+
+    /** Returns the wait of the session's first untransmitted request, or 0 unless that is overdue. */
+    private long shedIfOverdue(ActiveSession session, long nowNs) {
+        long waitNs = Math.min(session.getFlow().getTransmitWaitNs(), client.getCommittingNs());
+        if (waitNs < TransmitScheduler.OVERDUE_NS) {
+            return 0;
+        }
+        FirmQueue firm = session.getFirmQueue();
+        if (exceedsOverloadShare(firm, nowNs) || session.hasWaitedTooLong(waitNs)) {
+            firm.account.startShedding();
+        }
+        if (firm.account.isShedding() && isRunDue(session, waitNs, nowNs)) {
+            shedQueue(session, nowNs);
+        }
+        return waitNs;
     }
 
     private boolean exceedsOverloadShare(FirmQueue firm, long nowNs) {
@@ -149,13 +164,14 @@ final class SheddingPolicy {
     private void shedQueue(ActiveSession session, long nowNs) {
         RequestQueue queue = session.getFlow().getQueue();
         boolean rejectsRun = !scheduler.isLight(session.getFirmQueue()) && hasLongRun(queue);
+        long maxWaitNs = Deadlines.MAX_SHED_WAIT_NS - session.getInputWaitNs();
         session.shedNs = nowNs;
         scanRejectCount += rejectRequests(
                 session,
-                (_, offset) -> (rejectsRun && queue.isOrderOrQuery(offset))
-                                || nowNs - queue.getArrivalNs(offset) >= Deadlines.MAX_SHED_WAIT_NS
-                        ? RefusalPolicy.Action.REFUSE
-                        : RefusalPolicy.Action.KEEP);
+                (_, offset) ->
+                        (rejectsRun && queue.isOrderOrQuery(offset)) || nowNs - queue.getArrivalNs(offset) >= maxWaitNs
+                                ? RefusalPolicy.Action.REFUSE
+                                : RefusalPolicy.Action.KEEP);
         queue.markAllUrgent();
     }
 

@@ -3,8 +3,10 @@ package io.holdfast.gateway.session;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.PriorityQueue;
+import org.agrona.collections.ArrayListUtil;
 
 /**
  * Shares the cluster client's window among the firms by weighted fair queueing, so that only the heaviest ones wait. Overdue
@@ -34,6 +36,10 @@ final class TransmitScheduler {
     private final PriorityQueue<FirmQueue> firms = new PriorityQueue<>();
     private final PriorityQueue<ActiveSession> overdueSessions =
             new PriorityQueue<>((first, second) -> Long.compare(first.overdueSinceNs, second.overdueSinceNs));
+
+    /** Those whose next request must follow a record. They still count as queued for transmission. */
+    private final ArrayList<ActiveSession> blockedSessions = new ArrayList<>();
+
     private double virtualTime;
     private double maxTurnTime;
     private long arrivalCount;
@@ -46,7 +52,7 @@ final class TransmitScheduler {
     }
 
     boolean hasBacklog() {
-        return !firms.isEmpty();
+        return !firms.isEmpty() || !blockedSessions.isEmpty();
     }
 
     /** Returns how many requests a firm would have transmitted if it had always had one waiting. */
@@ -56,6 +62,10 @@ final class TransmitScheduler {
 
     Collection<FirmQueue> getWaitingFirms() {
         return firms;
+    }
+
+    Collection<ActiveSession> getBlockedSessions() {
+        return blockedSessions;
     }
 
     void scheduleSession(ActiveSession session) {
@@ -83,6 +93,7 @@ final class TransmitScheduler {
     }
 
     void transmitRequests() {
+        resumeBlockedSessions();
         while ((!firms.isEmpty() || !overdueSessions.isEmpty()) && client.hasWindow()) {
             if (!overdueSessions.isEmpty()
                     && (firms.isEmpty() || (urgentBalance < MAX_URGENT_BALANCE && !isLight(firms.element())))) {
@@ -100,6 +111,17 @@ final class TransmitScheduler {
     /** No firm is light before the leader has named the heavy ones. */
     boolean isLight(FirmQueue firm) {
         return firm.account.areHeavyFirmsNamed(clock.getNowNs()) && !firm.isHeavy(clock.getNowNs());
+    }
+
+    private void resumeBlockedSessions() {
+        for (int index = blockedSessions.size() - 1; index >= 0; index--) {
+            ActiveSession session = blockedSessions.get(index);
+            if (!session.getFlow().isBlockedByRecords()) {
+                ArrayListUtil.fastUnorderedRemove(blockedSessions, index);
+                session.queuedForTransmit = false;
+                scheduleSession(session);
+            }
+        }
     }
 
     private void addFirm(FirmQueue firm) {
@@ -121,9 +143,12 @@ final class TransmitScheduler {
             }
             firm.turnTime += requestCount * firm.getRequestCost(clock.getNowNs());
             urgentBalance = Math.max(0, urgentBalance - URGENT_SLOTS_PER_REQUEST * requestCount);
-            session.queuedForTransmit = canTransmit(session);
-            if (session.queuedForTransmit) {
+            if (canTransmit(session)) {
                 firm.sessions.add(session);
+            } else if (session.getFlow().isBlockedByRecords()) {
+                blockedSessions.add(session);
+            } else {
+                session.queuedForTransmit = false;
             }
         }
         maxTurnTime = Math.max(maxTurnTime, firm.turnTime);
@@ -145,7 +170,9 @@ final class TransmitScheduler {
     }
 
     private static boolean canTransmit(ActiveSession session) {
-        return !session.hasExcess && session.getFlow().hasUntransmitted();
+        return !session.hasExcess
+                && session.getFlow().hasUntransmitted()
+                && !session.getFlow().isBlockedByRecords();
     }
 
     private boolean isNextUrgent(ActiveSession session) {

@@ -16,6 +16,7 @@ import io.holdfast.protocol.sbe.RequestType;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SessionAdmissionTest {
@@ -52,6 +53,39 @@ class SessionAdmissionTest {
         IntStream.range(0, 100_000).forEach(_ -> firm.onHistoryRead(nowNs));
         assertThat(readForOneSecond()).isBetween(1000, 1200);
         assertThat(readForOneSecond()).isCloseTo(WORK_RATE, withinPercentage(1));
+    }
+
+    @Test
+    void suspendsNoFirmForTurnsWithoutAResponse() {
+        IntStream.range(0, 1000).forEach(_ -> admission.onGatewayResponse(0, 0));
+        admission.onGatewayResponse(1, 100);
+
+        exceedBacklogLimit(/* committedPosition= */ 0);
+
+        assertThat(admission.isSuspended(nowNs)).isFalse();
+    }
+
+    @Test
+    void suspendsAFirmOnlyWhileItsOwnResponsesAreUncommitted() {
+        for (int index = 0; index < 1000; index++) {
+            venue.setRecordPositions(0, 100L * index);
+            admission.onGatewayResponse(1, 100);
+        }
+        exceedBacklogLimit(/* committedPosition= */ 0);
+        assertThat(admission.isSuspended(nowNs)).isTrue();
+
+        exceedBacklogLimit(/* committedPosition= */ 100_000);
+
+        assertThat(admission.isSuspended(nowNs)).isFalse();
+    }
+
+    private void exceedBacklogLimit(long committedPosition) {
+        int maxBacklogBytes = 1 << 20;
+        UnsafeBuffer state =
+                SbeMessages.encodeMessage(new BudgetStateEncoder(), budget -> budget.maxBacklogBytes(maxBacklogBytes));
+        venue.onBudgetState(new BudgetStateDecoder().wrapAndApplyHeader(state, 0, new MessageHeaderDecoder()), nowNs);
+        venue.updateRestrictions(2L * maxBacklogBytes, /* leaderlessNs= */ 0, nowNs);
+        venue.setRecordPositions(committedPosition, committedPosition + 2L * maxBacklogBytes);
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.holdfast.gateway.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.DiskFile;
+import io.holdfast.platform.FileCompaction;
+import io.holdfast.platform.simulation.DiskOperation;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
 import java.util.ArrayList;
@@ -18,11 +20,17 @@ class RecordStreamTest {
     private static final long MILLISECOND_NS = 1_000_000L;
     private static final int ENTRY_LENGTH = 100;
 
+    /** After the message header and the session ID, which the stream reads. */
+    private static final int VALUE_OFFSET = 12;
+
     private final List<Integer> transmitted = new ArrayList<>();
     private Simulator simulator;
     private SimulatedNode node;
     private RecordStream stream;
     private boolean hasLeader;
+
+    /** The leader leaves this many of the stream's last bytes uncommitted. */
+    private long commitLagBytes;
 
     @Test
     void writesNoEntryToDiskWhileALeaderCommits() {
@@ -118,6 +126,34 @@ class RecordStreamTest {
         assertThat(transmitted).isEqualTo(listRange(transmitted.size()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsTheCommittedEntriesOfAStandingBacklogAndKeepsTheOthers(boolean failsOnce) {
+        startNode(1, true);
+        stream.startMarks(3);
+        simulator.runFor(100 * MILLISECOND_NS);
+        node.getDisk().getFaults().failOperations(failsOnce ? 1 : 0, "journal.compacting", DiskOperation.SYNC);
+        commitLagBytes = 1 << 20;
+        int entryCount = 300_000;
+        for (int value = 0; value < entryCount; value += 2000) {
+            appendEntries(value, value + 2000);
+            stream.skipCommitWait();
+            simulator.runFor(50 * MILLISECOND_NS);
+        }
+        assertThat(stream.isReleased()).isTrue();
+        assertThat(getJournalSize()).isLessThan(FileCompaction.MIN_PREFIX_BYTES + 2 * commitLagBytes);
+        int committedCount = transmitted.size();
+        assertThat(transmitted.equals(listRange(committedCount))).isTrue();
+        transmitted.clear();
+
+        restartWithLeader(() -> {});
+
+        assertThat(stream.getRecoveredMark()).isPositive();
+        assertThat(transmitted.getFirst()).isBetween(1, committedCount);
+        assertThat(transmitted.equals(listRange(entryCount).subList(transmitted.getFirst(), entryCount)))
+                .isTrue();
+    }
+
     private void startNode(long seed, boolean withLeader) {
         hasLeader = withLeader;
         simulator = new Simulator(seed);
@@ -132,10 +168,15 @@ class RecordStreamTest {
     private int doWork(long nowNs) {
         if (hasLeader) {
             stream.transmitEntries((buffer, offset, length, endPosition) -> {
-                if (length == ENTRY_LENGTH) {
-                    transmitted.add(buffer.getInt(offset));
+                if (endPosition > stream.getEndPosition() - commitLagBytes) {
+                    return false;
                 }
-                stream.onCommitted(endPosition);
+                if (length == ENTRY_LENGTH) {
+                    transmitted.add(buffer.getInt(offset + VALUE_OFFSET));
+                }
+                if (endPosition != 0) {
+                    stream.onCommitted(endPosition);
+                }
                 return true;
             });
         }
@@ -147,6 +188,7 @@ class RecordStreamTest {
         node.powerOff();
         whileDown.run();
         hasLeader = true;
+        commitLagBytes = 0;
         node.start();
         simulator.runFor(1000 * MILLISECOND_NS);
     }
@@ -162,7 +204,7 @@ class RecordStreamTest {
     private void appendEntries(int firstValue, int endValue) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
         for (int value = firstValue; value < endValue; value++) {
-            entry.putInt(0, value);
+            entry.putInt(VALUE_OFFSET, value);
             stream.append(entry, 0, ENTRY_LENGTH);
         }
     }

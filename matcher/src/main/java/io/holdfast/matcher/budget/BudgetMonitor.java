@@ -110,6 +110,10 @@ public final class BudgetMonitor {
         suspensions.onGatewayResponse(sessionId, length);
     }
 
+    public void onHeldRefusal(int sessionId) {
+        suspensions.onHeldRefusal(sessionId);
+    }
+
     /** A replay suspends nobody, because that suspension may have ended long ago. */
     public void onFirmSuspended(int firmId) {
         if (replica.isServing()) {

@@ -74,6 +74,11 @@ final class FirmSuspensions {
         }
     }
 
+    /** Counts the ClOrdID of a request that its gateway has refused. */
+    void onHeldRefusal(int sessionId) {
+        countRefusal(sessionId, CANCEL_MEMORY_BYTES, /* storeBytes= */ 0);
+    }
+
     /** The flood stops at the leader's threshold, which this matcher's own count may not quite reach. */
     void adoptSuspension(int firmId, long nowNs) {
         if (restrictedFirms.get(firmId)) {

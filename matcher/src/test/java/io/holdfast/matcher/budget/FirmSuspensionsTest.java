@@ -34,6 +34,19 @@ class FirmSuspensionsTest {
         assertThat(suspensions.isSuspended(1)).isTrue();
     }
 
+    @Test
+    void countsTheClOrdIdsOfRefusedReplacesTowardsTheMemoryBudget() {
+        updateSuspensions(GIB);
+
+        for (long count = 0; count < BUDGET.memoryBytes() / 32; count++) {
+            suspensions.onHeldRefusal(1);
+        }
+        updateSuspensions(GIB);
+
+        assertThat(suspensions.isSuspended(0)).isFalse();
+        assertThat(suspensions.isSuspended(1)).isTrue();
+    }
+
     private void addRefusals(int sessionId, int refusalCount) {
         for (int count = 0; count < refusalCount; count++) {
             suspensions.onGatewayResponse(sessionId, REFUSAL_BYTES);

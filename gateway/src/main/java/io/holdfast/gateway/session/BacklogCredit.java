@@ -1,0 +1,138 @@
+package io.holdfast.gateway.session;
+
+import static io.holdfast.gateway.cluster.CommitThroughput.INTERVALS_PER_SECOND;
+import static io.holdfast.gateway.cluster.CommitThroughput.INTERVAL_NS;
+
+import io.holdfast.gateway.cluster.ClusterClient;
+import io.holdfast.gateway.cluster.CommitThroughput;
+import io.holdfast.gateway.journal.RecordStream;
+import io.holdfast.protocol.Deadlines;
+import java.util.ArrayList;
+
+/**
+ * Bounds the gateway's <em>backlog</em>: the untransmitted cancels, replaces and records, which the matchers must apply whatever is refused.
+ * Beyond what they commit in a second, the firms with more than an equal share of it are not read. An outage raises the limit, which
+ * then falls as its records commit. See journal/decisions/backlog-credit.md.
+ */
+final class BacklogCredit {
+    /** The rate of these last intervals counts if it is higher, as it is at the start of a burst. */
+    private static final int RECENT_INTERVAL_COUNT = 2;
+
+    /** About 1,000 requests. */
+    private static final long MIN_LIMIT_BYTES = 128 * 1024;
+
+    /** Once firms have lacked credit for a second, this part of the limit applies, so that a standing backlog makes no request late. */
+    private static final int SATURATION_DIVISOR = 3;
+
+    private static final long SATURATION_TIMEOUT_NS = 500_000_000L;
+
+    /** An outage's backlog must shrink by one byte for this many committed ones. */
+    private static final int RECOVERY_DIVISOR = 8;
+
+    private final ClusterClient client;
+    private final RecordStream records;
+
+    /** Those with a backlog during the current interval. */
+    private final ArrayList<FirmQueue> activeFirms = new ArrayList<>();
+
+    private long intervalStartNs;
+    private long intervalStartBytes;
+    private long queuedBytes;
+    private long limitBytes = MIN_LIMIT_BYTES;
+    private long outageBytes;
+    private boolean isInOutage;
+    private long deniedIntervalCount;
+    private boolean hasDeniedCredit;
+    private long saturationEndNs;
+
+    BacklogCredit(ClusterClient client, RecordStream records, long nowNs) {
+        this.client = client;
+        this.records = records;
+        intervalStartNs = nowNs;
+    }
+
+    /** {@code byteCount} is negative for cancels and replaces that have been transmitted or answered. */
+    void addQueuedBytes(FirmQueue firm, long byteCount) {
+        queuedBytes += byteCount;
+        firm.queuedBytes += byteCount;
+        activateFirm(firm);
+    }
+
+    /** Charges the stream's last {@code byteCount} bytes. */
+    void addRecordBytes(FirmQueue firm, long byteCount) {
+        firm.recordBytes.addBytes(byteCount, records.getEndPosition(), records.getTransmitPosition());
+        activateFirm(firm);
+    }
+
+    /** Tells whether a session of {@code firm} that has a backlog may be read. */
+    boolean pollCredit(FirmQueue firm) {
+        long maxBytes = getLimitBytes() + outageBytes;
+        boolean hasCredit =
+                getBacklogBytes() <= maxBytes || isInOutage || getFirmBytes(firm) * activeFirms.size() <= maxBytes;
+        hasDeniedCredit |= !hasCredit;
+        return hasCredit;
+    }
+
+    void pollTimer(long nowNs) {
+        // Each stall would admit another part of a flood, whose responses are late already.
+        isInOutage = client.isLimitedToRecords()
+                || client.getStallNs() >= (isSaturated() ? Deadlines.MIN_OUTAGE_NS : Deadlines.MIN_LEADER_WAIT_NS);
+        if (isInOutage) {
+            outageBytes = Math.max(0, getBacklogBytes() - getLimitBytes() / 2);
+        }
+        if (nowNs - intervalStartNs < INTERVAL_NS) {
+            return;
+        }
+        long intervalBytes = client.getThroughput().getTotalBytes() - intervalStartBytes;
+        intervalStartBytes += intervalBytes;
+        intervalStartNs = nowNs;
+        activeFirms.removeIf(this::tryDeactivateFirm);
+        if (!isInOutage) {
+            outageBytes = Math.max(0, Math.min(outageBytes, getBacklogBytes()) - intervalBytes / RECOVERY_DIVISOR);
+        }
+        updateLimit(client.getThroughput());
+        if (hasDeniedCredit) {
+            deniedIntervalCount++;
+            saturationEndNs = nowNs + SATURATION_TIMEOUT_NS;
+        } else if (nowNs - saturationEndNs >= 0) {
+            deniedIntervalCount = 0;
+        }
+        hasDeniedCredit = false;
+    }
+
+    /** A burst that takes under a second is no saturation. */
+    private boolean isSaturated() {
+        return deniedIntervalCount >= INTERVALS_PER_SECOND;
+    }
+
+    private long getLimitBytes() {
+        return isSaturated() ? limitBytes / SATURATION_DIVISOR : limitBytes;
+    }
+
+    private void updateLimit(CommitThroughput throughput) {
+        long recentBytes =
+                throughput.sumLastIntervals(RECENT_INTERVAL_COUNT) * INTERVALS_PER_SECOND / RECENT_INTERVAL_COUNT;
+        limitBytes =
+                Math.max(MIN_LIMIT_BYTES, Math.max(recentBytes, throughput.sumLastIntervals(INTERVALS_PER_SECOND)));
+    }
+
+    private long getBacklogBytes() {
+        return queuedBytes + records.getEndPosition() - records.getTransmitPosition();
+    }
+
+    private double getFirmBytes(FirmQueue firm) {
+        return firm.queuedBytes + firm.recordBytes.estimateBytes(records.getTransmitPosition());
+    }
+
+    private void activateFirm(FirmQueue firm) {
+        if (!firm.isActive) {
+            firm.isActive = true;
+            activeFirms.add(firm);
+        }
+    }
+
+    private boolean tryDeactivateFirm(FirmQueue firm) {
+        firm.isActive = getFirmBytes(firm) > 0;
+        return !firm.isActive;
+    }
+}
