@@ -15,6 +15,7 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.TimeInForce;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,18 @@ class DateReaderTest {
         assertThat(readDate(archive, 0)).isEqualTo("0:1 0:2 C:1 C:2");
         assertThat(readDate(archive, 1)).isEmpty();
         assertThat(readDate(archive, 2)).isEqualTo("0:5 C:5");
+    }
+
+    /** Reports store a good-till-date order as GTC, so the expiry of such an order is that of a GTD order. */
+    @Test
+    void takesLateExpiryOfGoodTillDateOrderFromNextFile() {
+        Archive archive = new ScriptedArchive("0:1 0:2g", "C:1 C:2g");
+
+        KnownIssue.expectFailure(
+                "the expiries of the date",
+                () -> assertThat(readDate(archive, 0))
+                        .as("the expiries of the date")
+                        .isEqualTo("0:1 0:2 C:1 C:2"));
     }
 
     @Test
