@@ -1,5 +1,8 @@
 package io.holdfast.engine;
 
+import io.holdfast.engine.matching.AuctionSchedule;
+import io.holdfast.engine.matching.Auctions;
+import io.holdfast.engine.matching.VenueControls;
 import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.GatewaySet;
@@ -74,10 +77,17 @@ final class CommandApplier {
 
     /** Precedes {@link #startEntry}, so that the venue opens into its auction. Returns false if it must be called again. */
     boolean startScheduledAuction(long timestampNs) {
-        if (!state.matching.getAuctionSchedule().isInPass()) {
-            state.matching.getAuctionSchedule().advanceTime(timestampNs);
+        AuctionSchedule schedule = state.matching.getAuctionSchedule();
+        // The next day's auction must not replace the one for which the close waits.
+        if (!schedule.isInPass() && !mustDeferClose(timestampNs)) {
+            schedule.advanceTime(timestampNs);
         }
-        return supervision.runSchedulePass();
+        if (!schedule.isInPass()) {
+            return true;
+        }
+        // The pass may complete an uncross, whose fills need the date.
+        state.matching.getControls().setTradeEpochDay(state.dayCloser.getTradeEpochDay(timestampNs));
+        return supervision.runSchedulePass(timestampNs);
     }
 
     /** Applies what the time of an entry causes, before its commands. */
@@ -93,7 +103,7 @@ final class CommandApplier {
         if (hasCommands && !isClockStep && state.movingSessions.startEntry(timestampNs)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
-        if (state.dayCloser.startEntry(timestampNs, hasCommands)) {
+        if (closeDayIfDue(timestampNs, hasCommands)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
         }
         state.matching.getControls().setTradeEpochDay(state.dayCloser.getTradeEpochDay(timestampNs));
@@ -149,7 +159,7 @@ final class CommandApplier {
                                         .wrapAndApplyHeader(buffer, offset, header)
                                         .scheduledEndNs(),
                                 timestampNs);
-                return supervision.runSchedulePass();
+                return supervision.runSchedulePass(timestampNs);
             }
             case UncrossAuctionsDecoder.TEMPLATE_ID -> {
                 return supervision.uncrossAuctions(timestampNs);
@@ -166,6 +176,30 @@ final class CommandApplier {
             }
         }
         return true;
+    }
+
+    /** Returns whether the day has ended. */
+    private boolean closeDayIfDue(long timestampNs, boolean hasCommands) {
+        VenueControls controls = state.matching.getControls();
+        boolean wasDeferred = controls.isCloseDeferred();
+        if (hasCommands) {
+            controls.setDeferredCloseNs(mustDeferClose(timestampNs) ? state.dayCloser.getNextCloseTimeNs() : 0);
+        }
+        boolean hasClosed = state.dayCloser.startEntry(timestampNs, hasCommands && !controls.isCloseDeferred());
+        if (hasClosed && wasDeferred) {
+            // A gateway tells the day of a report by its time.
+            state.dayCloser.startDay(timestampNs);
+        }
+        return hasClosed;
+    }
+
+    private boolean mustDeferClose(long timestampNs) {
+        Auctions auctions = state.matching.getAuctions();
+        if (!auctions.hasRunningAuctions()) {
+            return false;
+        }
+        long closeNs = state.dayCloser.getNextCloseTimeNs();
+        return timestampNs >= closeNs && auctions.delaysCloseAt(closeNs);
     }
 
     private boolean applyOperatorCommand(long timestampNs, DirectBuffer buffer, int offset) {
@@ -204,6 +238,9 @@ final class CommandApplier {
     /** Applies one of the commands that an operator may send. Returns null if it is unfinished. */
     private @Nullable CommandOutcome applyAdminCommand(
             int templateId, long timestampNs, DirectBuffer buffer, int offset, int length) {
+        if (!supervision.completePausedUncross(timestampNs)) {
+            return null;
+        }
         return switch (templateId) {
             case DefineSessionDecoder.TEMPLATE_ID,
                     DefineInstrumentDecoder.TEMPLATE_ID,
@@ -354,6 +391,10 @@ final class CommandApplier {
         if (command.sequenceLease() < 1 || command.sequenceLease() > MAX_SEQUENCE_LEASE) {
             return CommandOutcome.INVALID;
         }
+        if (state.matching.getControls().isCloseDeferred()) {
+            // A new schedule would omit that close. The leader repeats the command.
+            return CommandOutcome.CONFLICT;
+        }
         state.dayCloser.defineSchedule(command, timestampNs);
         state.venue.raiseSequenceLease(command.sequenceLease());
         state.reclaimer.getRetention().setRetentionNs(command.reportRetentionNs());
@@ -361,6 +402,14 @@ final class CommandApplier {
     }
 
     private CommandOutcome closeDay(CloseDayDecoder command, long timestampNs) {
+        if (state.matching.getControls().isCloseDeferred()
+                || (command.scheduledTimeNs() == 0
+                        && state.matching.getAuctions().delaysCloseAt(timestampNs))) {
+            return CommandOutcome.CONFLICT;
+        }
+        if (command.scheduledTimeNs() == 0 && state.dayCloser.getNextCloseTimeNs() != DayCloser.NEVER) {
+            state.closedDays.setOpenDayTradeDate(state.dayCloser.getTradeEpochDay(timestampNs));
+        }
         if (state.dayCloser.closeDay(command.scheduledTimeNs(), timestampNs)) {
             budget.chargeOperations(OPERATIONS_PER_SCAN);
             listener.onDayStartChanged();

@@ -26,6 +26,7 @@ final class DataLossRecovery {
         LOG.warn("A forced recovery has kept the entries until {}", Instant.EPOCH.plusNanos(command.lastEntryTimeNs()));
         long elapsedNs = Math.max(timestampNs, command.recoveryTimeNs()) - ID_EPOCH_NS;
         long lastKeptOrderId = state.matching.getControls().getLastOrderId();
+        state.matching.getAuctions().abandonPausedUncross(timestampNs);
         state.heldRequests.onDataLost(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
         state.matching
                 .getControls()

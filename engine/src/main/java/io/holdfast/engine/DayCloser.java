@@ -153,7 +153,7 @@ public final class DayCloser {
                 && getNextCloseTimeNs() - timestampNs > TimeUnit.SECONDS.toNanos(closeSecond);
     }
 
-    private void startDay(long timeNs) {
+    void startDay(long timeNs) {
         venue.setLastDayCloseTimeNs(Math.max(timeNs, getLastCloseTimeNs()));
     }
 

@@ -84,10 +84,8 @@ final class DefinitionApplier {
                 DefineFirmDecoder firm = new DefineFirmDecoder().wrapAndApplyHeader(buffer, offset, header);
                 controls.defineFirm(state.directory.findOrAddFirmId(firm.firm()), firm);
             }
-            case DefineCalendarDecoder.TEMPLATE_ID -> {
-                controls.defineCalendar(buffer, offset, length);
-                controls.advanceTime(timestampNs);
-            }
+            case DefineCalendarDecoder.TEMPLATE_ID ->
+                state.matching.getAuctionSchedule().changeCalendar(buffer, offset, length, timestampNs);
             default -> state.matching.defineInstrument(instrument.wrapAndApplyHeader(buffer, offset, header));
         }
     }

@@ -127,9 +127,17 @@ final class SupervisionApplier {
         return runAuctionSteps(() -> auctions.runIndicationStep(command.firstIndex(), command.indexCount()));
     }
 
+    /** Must return true before anything changes an instrument or its orders, because the trades of a paused uncross precede that. */
+    boolean completePausedUncross(long timestampNs) {
+        return !auctions.hasIncompleteUncross() || runAuctionSteps(() -> auctions.runCompletionStep(timestampNs));
+    }
+
     /** Returns false if the pass of the {@link AuctionSchedule} is unfinished. */
-    boolean runSchedulePass() {
+    boolean runSchedulePass(long timestampNs) {
         AuctionSchedule schedule = state.matching.getAuctionSchedule();
+        if (schedule.isInPass() && !completePausedUncross(timestampNs)) {
+            return false;
+        }
         while (schedule.isInPass()) {
             schedule.runPassStep();
             budget.chargeOperations(OPERATIONS_PER_INSTRUMENT);

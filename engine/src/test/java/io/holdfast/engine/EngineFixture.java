@@ -38,6 +38,9 @@ final class EngineFixture {
     final SimulatedNode node;
     final List<byte[]> log = new ArrayList<>();
     Engine engine;
+    /** Added to the time of the entries that are applied from now on. */
+    long timeOffsetNs;
+
     private final Simulator simulator;
     private EngineConfig config;
 
@@ -92,7 +95,7 @@ final class EngineFixture {
             long index = engine.getAppliedIndex() + 1;
             UnsafeBuffer entry = new UnsafeBuffer(log.get((int) index - 1));
             waitUntil(() -> engine.getAppliedIndex() == index
-                    || engine.applyEntry(index, getTimestampNs(index), entry, 0, entry.capacity()));
+                    || engine.applyEntry(index, getTimestampNs(index) + timeOffsetNs, entry, 0, entry.capacity()));
         }
     }
 

@@ -63,6 +63,30 @@ public record TickTable(List<Row> rows) {
         return baseTickSize;
     }
 
+    /** Returns the highest price in whole ticks up to {@code price}. */
+    public long roundPriceDown(long price, long baseTickSize) {
+        long maxPrice = price;
+        for (Row row : rows.reversed()) {
+            long roundedPrice = maxPrice - maxPrice % row.tickSize;
+            if (roundedPrice >= row.minPrice) {
+                return roundedPrice;
+            }
+            maxPrice = Math.min(maxPrice, row.minPrice - 1);
+        }
+        return maxPrice - maxPrice % baseTickSize;
+    }
+
+    /** Returns the lowest price in whole ticks from {@code price} on. */
+    public long roundPriceUp(long price, long baseTickSize) {
+        long roundedPrice = Math.ceilDiv(price, baseTickSize) * baseTickSize;
+        for (Row row : rows) {
+            if (roundedPrice >= row.minPrice) {
+                roundedPrice = Math.ceilDiv(Math.max(price, row.minPrice), row.tickSize) * row.tickSize;
+            }
+        }
+        return roundedPrice;
+    }
+
     /** Tells whether the prices rise, and each tick size is a multiple of the positive {@code baseTickSize}. */
     public boolean isValidFor(long baseTickSize) {
         long previousPrice = -1;

@@ -43,6 +43,9 @@ public final class ClosedDays {
     /** Row 0 has the number of days whose date is committed, and row n + 1 the epoch day of day n. */
     private final LongTable dates;
 
+    /** The epoch day that the fills of a day carry, if an operator has closed it under a schedule, or 0. */
+    private final LongTable tradeDates;
+
     private final SegmentTable segments;
     private final ArchivedSessions sessions;
     private final LongConsumer beforeSeal;
@@ -53,6 +56,7 @@ public final class ClosedDays {
         this.header = new LongTable(memory, "archive.header", COLUMN_COUNT);
         this.days = new LongTable(memory, "archive.days", DAY_COLUMN_COUNT);
         this.dates = new LongTable(memory, "archive.dates", 1);
+        this.tradeDates = new LongTable(memory, "archive.trade-dates", 1);
         this.segments = segments;
         this.sessions = sessions;
         this.beforeSeal = beforeSeal;
@@ -104,10 +108,21 @@ public final class ClosedDays {
         }
     }
 
+    /** Precedes an operator's close, which may come on the evening before {@code epochDay}. */
+    public void setOpenDayTradeDate(int epochDay) {
+        if (version.isAtLeast(ClusterVersion.V6)) {
+            tradeDates.setValue(getClosedCount(), 0, epochDay);
+        }
+    }
+
     /** {@code timeZone} matters only until the date is committed. */
     public LocalDate getDate(int dayNumber, ZoneId timeZone) {
-        return dayNumber < getDatedCount()
-                ? LocalDate.ofEpochDay(dates.getValue(dayNumber + 1L, 0))
+        if (dayNumber < getDatedCount()) {
+            return LocalDate.ofEpochDay(dates.getValue(dayNumber + 1L, 0));
+        }
+        long tradeEpochDay = tradeDates.getValue(dayNumber, 0);
+        return tradeEpochDay != 0
+                ? LocalDate.ofEpochDay(tradeEpochDay)
                 : toTradingDate(getCloseTimeNs(dayNumber), timeZone);
     }
 

@@ -1,8 +1,11 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.AuctionLimits.LimitedOrder;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
+import java.util.List;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the price at which one book would uncross, in steps. It reads only the orders that can matter, and changes no state. The book
@@ -14,8 +17,14 @@ final class AuctionPricer {
     private final SideWalk bids = new SideWalk(/* isBuy= */ true);
     private final SideWalk asks = new SideWalk(/* isBuy= */ false);
 
-    /** The limit prices with the most volume and the least surplus, in ascending order. */
-    private final LongArrayList bestPrices = new LongArrayList();
+    private final PriceSelector selector = new PriceSelector();
+
+    private AuctionLimits limits;
+
+    /** The first price has excluded an order, after which any level may matter. */
+    private boolean readsAllLevels;
+
+    private @Nullable LimitedPriceSearch limitedSearch;
 
     private int instrumentIndex;
     private int remainingVisitCount;
@@ -26,23 +35,48 @@ final class AuctionPricer {
     AuctionPricer(MatchingState state) {
         this.state = state;
         this.orders = state.orders;
+        limits = new AuctionLimits(state);
     }
 
     void startSearch(Instrument instrument) {
         instrumentIndex = instrument.index();
         maxUnlimitedPrice = Long.MAX_VALUE;
-        bids.startWalk(instrument);
-        asks.startWalk(instrument);
+        readsAllLevels = false;
+        limitedSearch = null;
+        startWalks(instrument);
     }
 
     /** Returns true once the getters have the result. */
     boolean runStep(int maxVisitCount) {
+        if (limitedSearch != null) {
+            boolean isFinished = limitedSearch.runStep(maxVisitCount);
+            price = limitedSearch.getPrice();
+            volume = limitedSearch.getVolume();
+            return isFinished;
+        }
         remainingVisitCount = maxVisitCount;
         if (!(bids.addMarketOrders() && asks.addMarketOrders() && bids.addLevels(asks) && asks.addLevels(bids))) {
             return false;
         }
+        if (readsAllLevels) {
+            limitedSearch = new LimitedPriceSearch(
+                    bids.toSide(),
+                    asks.toSide(),
+                    limits.getLimitedOrders(),
+                    state.bands.getReferencePrice(instrumentIndex));
+            return false;
+        }
         selectPrice();
-        return true;
+        readsAllLevels = limits.excludesOrderAt(price);
+        if (readsAllLevels) {
+            startWalks(state.instruments.getInstrument(instrumentIndex));
+        }
+        return !readsAllLevels;
+    }
+
+    /** Returns the orders that the price and the volume omit for a notional limit: the market buys, and then the sells, in priority. */
+    List<LimitedOrder> listExcludedOrders() {
+        return limitedSearch == null ? List.of() : limitedSearch.listExcludedOrders();
     }
 
     /** Returns 0 if nothing would trade. */
@@ -54,17 +88,19 @@ final class AuctionPricer {
         return volume;
     }
 
-    /** Returns whether an order that the search has read would exceed its session's notional limit at the price. */
+    /** Before cluster version 6, returns whether an order that the search has read would exceed its session's notional limit at the price. */
     boolean mayExceedNotionalLimit() {
         return price > maxUnlimitedPrice;
     }
 
+    private void startWalks(Instrument instrument) {
+        limits = new AuctionLimits(state);
+        bids.startWalk(instrument);
+        asks.startWalk(instrument);
+    }
+
     private void selectPrice() {
-        bestPrices.clear();
-        volume = 0;
-        long leastSurplus = Long.MAX_VALUE;
-        boolean hasOnlyBuySurplus = true;
-        boolean hasOnlySellSurplus = true;
+        selector.clearCandidates();
         long demand = bids.totalQuantity;
         long supply = asks.marketQuantity;
         for (int bidIndex = bids.prices.size() - 1, askIndex = 0; bidIndex >= 0 || askIndex < asks.prices.size(); ) {
@@ -76,42 +112,13 @@ final class AuctionPricer {
             if (hasAsk && asks.prices.getLong(askIndex) == candidate) {
                 supply += asks.quantities.getLong(askIndex++);
             }
-            long candidateVolume = Math.min(demand, supply);
-            long surplus = Math.abs(demand - supply);
-            if (candidateVolume > volume || (candidateVolume == volume && surplus < leastSurplus)) {
-                bestPrices.clear();
-                volume = candidateVolume;
-                leastSurplus = surplus;
-                hasOnlyBuySurplus = true;
-                hasOnlySellSurplus = true;
-            }
-            if (candidateVolume == volume && surplus == leastSurplus) {
-                bestPrices.addLong(candidate);
-                hasOnlyBuySurplus &= demand > supply;
-                hasOnlySellSurplus &= demand < supply;
-            }
+            selector.addCandidate(candidate, demand, supply);
             if (hasBid && bids.prices.getLong(bidIndex) == candidate) {
                 demand -= bids.quantities.getLong(bidIndex--);
             }
         }
-        if (volume == 0) {
-            price = 0;
-        } else if (hasOnlyBuySurplus || hasOnlySellSurplus) {
-            price = bestPrices.getLong(hasOnlyBuySurplus ? bestPrices.size() - 1 : 0);
-        } else {
-            price = findNearestPrice(state.bands.getReferencePrice(instrumentIndex));
-        }
-    }
-
-    /** Returns the lower one of two that are equally near, and the lowest if {@code referencePrice} is 0. */
-    private long findNearestPrice(long referencePrice) {
-        long nearestPrice = bestPrices.getLong(0);
-        for (int index = 1; index < bestPrices.size(); index++) {
-            if (Math.abs(bestPrices.getLong(index) - referencePrice) < Math.abs(nearestPrice - referencePrice)) {
-                nearestPrice = bestPrices.getLong(index);
-            }
-        }
-        return nearestPrice;
+        volume = selector.getVolume();
+        price = selector.selectPrice(state.bands.getReferencePrice(instrumentIndex));
     }
 
     /** The quantities of one side, best first. Each method that adds some returns false if the step ends before it has finished. */
@@ -140,6 +147,10 @@ final class AuctionPricer {
             firstPrice = 0;
             book = instrument.getBook(isBuy);
             order = state.books.getFirstOrder(book, Long.MAX_VALUE);
+        }
+
+        LimitedPriceSearch.Side toSide() {
+            return new LimitedPriceSearch.Side(prices, quantities, marketQuantity, totalQuantity);
         }
 
         boolean addMarketOrders() {
@@ -172,7 +183,8 @@ final class AuctionPricer {
 
         /** A level that crosses no limit order can only trade with market orders. Once one fills those, the next has more surplus. */
         private boolean mayMatter(long orderPrice, SideWalk opposite) {
-            return orderPrice == getLastPrice()
+            return readsAllLevels
+                    || orderPrice == getLastPrice()
                     || crosses(orderPrice, opposite)
                     || (opposite.marketQuantity != 0
                             && (totalQuantity < opposite.marketQuantity
@@ -193,8 +205,12 @@ final class AuctionPricer {
         private int takeOrder() {
             int sessionId = orders.getSessionId(order);
             int quantity = state.barriers.isCancelled(sessionId, order) ? 0 : orders.getLeavesQuantity(order);
-            maxUnlimitedPrice =
-                    Math.min(maxUnlimitedPrice, state.policies.computeMaxPrice(sessionId, orders.getQuantity(order)));
+            if (!state.rules.appliesLimitsInPricing()) {
+                maxUnlimitedPrice = Math.min(
+                        maxUnlimitedPrice, state.policies.computeMaxPrice(sessionId, orders.getQuantity(order)));
+            } else if (quantity != 0) {
+                limits.addOrder(sessionId, order, isBuy, quantity);
+            }
             totalQuantity += quantity;
             order = state.books.getNextOrder(book, Long.MAX_VALUE, order);
             return quantity;

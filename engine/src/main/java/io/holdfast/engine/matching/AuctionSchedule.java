@@ -6,6 +6,8 @@ import io.holdfast.protocol.AuctionTimes;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.TradingCalendar.AuctionWindow;
 import io.holdfast.protocol.sbe.AuctionKind;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ public final class AuctionSchedule {
     private static final int END_NS = 4;
 
     private static final int COLUMN_COUNT = 5;
+
+    /** The end of an auction that waits for an open which the calendar lacks. Unlike NEVER, a later calendar replaces it. */
+    private static final long UNSCHEDULED_OPEN_NS = AuctionTimes.NEVER - 1;
 
     private final LongTable table;
     private final MatchingState state;
@@ -75,12 +80,7 @@ public final class AuctionSchedule {
         checkedNs = timestampNs;
         nextCheckNs = window == null ? TradingCalendar.NEVER : hasStarted ? window.endNs() : window.startNs();
         if (window != null && hasStarted && window.endNs() != getValue(SCHEDULED_END_NS)) {
-            boolean isClosing = calendar.findPhase(timestampNs).endNs() == window.endNs();
-            table.setValue(0, START_NS, window.startNs());
-            table.setValue(0, EARLIEST_END_NS, window.earliestEndNs());
-            table.setValue(0, SCHEDULED_END_NS, window.endNs());
-            table.setValue(0, KIND, (isClosing ? AuctionKind.CLOSING : AuctionKind.OPENING).value());
-            table.setValue(0, END_NS, window.endNs());
+            setLatestAuction(window, findKind(calendar, window, timestampNs));
             passIndex = 1;
         }
     }
@@ -96,6 +96,42 @@ public final class AuctionSchedule {
             if (getKind() == AuctionKind.CLOSING) {
                 controls.closeEarly(getValue(START_NS), scheduledEndNs, timestampNs);
             }
+        }
+    }
+
+    /** Applies a DefineCalendar, also to the auctions whose end has not come. The next entry starts its current auction, if any. */
+    public void changeCalendar(DirectBuffer buffer, int offset, int length, long timestampNs) {
+        long previousOpenNs = state.hours.getNextOpenNs();
+        long previousCloseNs = state.hours.confineToHours(AuctionTimes.NEVER);
+        controls.defineCalendar(buffer, offset, length);
+        controls.advanceTime(timestampNs);
+        if (!state.rules.alignsAuctionsWithCalendar()) {
+            return;
+        }
+        long scheduledEndNs = timestampNs < getValue(END_NS) && !hasEndedEarly() ? getValue(END_NS) : 0;
+        TradingCalendar calendar = Objects.requireNonNull(state.hours.getCalendar());
+        AuctionWindow window = calendar.findAuction(timestampNs)
+                .filter(candidate -> candidate.startNs() <= timestampNs)
+                .orElse(null);
+        if (scheduledEndNs != 0
+                && (window == null || !isLatestAuction(window, findKind(calendar, window, timestampNs)))) {
+            setLatestAuction(new AuctionWindow(0, 0, 0), AuctionKind.NONE);
+        }
+        boolean isOpen = state.hours.getNextOpenNs() == 0;
+        for (int index = 1; index <= state.instruments.getCount(); index++) {
+            long endNs = state.auctionTable.getEndTimeNs(index);
+            if (endNs <= timestampNs || endNs == AuctionTimes.NEVER) {
+                continue;
+            }
+            boolean isClosing = state.auctionTable.getKind(index) == AuctionKind.CLOSING;
+            boolean isScheduled = endNs == scheduledEndNs;
+            if (endNs == Math.min(previousOpenNs, UNSCHEDULED_OPEN_NS)) {
+                endNs = AuctionTimes.IMMEDIATELY;
+            } else if (isClosing && !isScheduled && isOpen && endNs == previousCloseNs) {
+                endNs = AuctionTimes.NEVER;
+            }
+            boolean isCloseMoved = isClosing && (isScheduled ? window == null : previousOpenNs == 0 && !isOpen);
+            rescheduleAuction(index, isCloseMoved, endNs, timestampNs);
         }
     }
 
@@ -115,6 +151,8 @@ public final class AuctionSchedule {
         // An auction that the operator has started without an end stays the operator's.
         if (hasEndedEarly() ? instrumentEndNs == getValue(SCHEDULED_END_NS) : instrumentEndNs != AuctionTimes.NEVER) {
             auctions.startAuction(index, getKind(), getValue(END_NS));
+        } else if (isAfterRandomClose(instrumentEndNs)) {
+            auctions.startAuction(index, state.auctionTable.getKind(index), getValue(END_NS));
         }
     }
 
@@ -123,6 +161,45 @@ public final class AuctionSchedule {
         if (entryTimeNs >= getValue(START_NS) && entryTimeNs < getValue(END_NS) && !hasEndedEarly()) {
             auctions.startAuction(instrumentIndex, getKind(), getValue(END_NS));
         }
+    }
+
+    /** If {@code isCloseMoved}, a closing auction goes on without the orders at the close, and gives no closing price. */
+    private void rescheduleAuction(int index, boolean isCloseMoved, long endNs, long timestampNs) {
+        // It is not due in this entry, so a scheduled auction that the next entry starts comes first.
+        long newEndNs = Math.max(timestampNs + 1, state.hours.confineToHours(endNs));
+        if (state.hours.getNextOpenNs() == TradingCalendar.NEVER) {
+            newEndNs = UNSCHEDULED_OPEN_NS;
+        }
+        if (isCloseMoved || newEndNs != state.auctionTable.getEndTimeNs(index)) {
+            auctions.startAuction(
+                    index, isCloseMoved ? AuctionKind.VOLATILITY : state.auctionTable.getKind(index), newEndNs);
+        }
+    }
+
+    /** Tells whether {@code endNs} lies in the part of the opening hours that a closing auction's random end has removed. */
+    private boolean isAfterRandomClose(long endNs) {
+        return getKind() == AuctionKind.CLOSING
+                && endNs > getValue(END_NS)
+                && endNs < getValue(SCHEDULED_END_NS)
+                && state.rules.alignsAuctionsWithCalendar();
+    }
+
+    private static AuctionKind findKind(TradingCalendar calendar, AuctionWindow window, long timestampNs) {
+        return calendar.findPhase(timestampNs).endNs() == window.endNs() ? AuctionKind.CLOSING : AuctionKind.OPENING;
+    }
+
+    private boolean isLatestAuction(AuctionWindow window, AuctionKind kind) {
+        return window.earliestEndNs() == getValue(EARLIEST_END_NS)
+                && window.endNs() == getValue(SCHEDULED_END_NS)
+                && kind == getKind();
+    }
+
+    private void setLatestAuction(AuctionWindow window, AuctionKind kind) {
+        table.setValue(0, START_NS, window.startNs());
+        table.setValue(0, EARLIEST_END_NS, window.earliestEndNs());
+        table.setValue(0, SCHEDULED_END_NS, window.endNs());
+        table.setValue(0, KIND, kind.value());
+        table.setValue(0, END_NS, window.endNs());
     }
 
     private @Nullable TradingCalendar findCalendar() {

@@ -143,27 +143,68 @@ public final class Auctions {
     /** Runs one step of an UncrossAuctions. Until that returns true, nothing else may change the state, and no snapshot may start. */
     public boolean runUncrossStep(long timestampNs) {
         if (currentIndex == 0) {
-            if (commandVisitCount >= VISITS_PER_COMMAND || getNextEndTimeNs() > timestampNs) {
+            // An auction that ends after a deferred close must not trade the orders that this expires.
+            long dueTimeNs = state.hours.isCloseDeferred() ? state.hours.getDeferredCloseNs() : timestampNs;
+            if (commandVisitCount >= VISITS_PER_COMMAND || getNextEndTimeNs() > dueTimeNs) {
                 return finishCommand();
             }
-            reports.setTimestamp(timestampNs);
-            currentIndex = ends.first().instrumentIndex();
-            instrumentVisitCount = 0;
-            uncrosser.startUncross(currentIndex);
+            startNextUncross(timestampNs);
         }
         int visitCount = uncrosser.runStep();
         commandVisitCount += visitCount;
         instrumentVisitCount += visitCount;
         if (uncrosser.isFinished()) {
-            recordResult(currentIndex);
-            changePhase(currentIndex, /* isHalted= */ false, AuctionKind.NONE, 0);
-            currentIndex = 0;
-        } else if (instrumentVisitCount >= maxVisitsPerInstrument && uncrosser.canPause()) {
+            endCurrentAuction();
+        } else if (instrumentVisitCount >= maxVisitsPerInstrument && !uncrosser.canPause()) {
+            uncrosser.preparePause();
+        } else if (instrumentVisitCount >= maxVisitsPerInstrument) {
             // The rest is due even if the clock steps back.
             changePhase(currentIndex, /* isHalted= */ false, table.getKind(currentIndex), AuctionTimes.IMMEDIATELY);
             return finishCommand();
         }
         return false;
+    }
+
+    /** Tells whether an uncross has fixed its trades and paused, or {@link #runCompletionStep} is unfinished. */
+    public boolean hasIncompleteUncross() {
+        return state.allocation.isActive() || isCompleting();
+    }
+
+    boolean isCompleting() {
+        return currentIndex != 0;
+    }
+
+    /**
+     * Runs one step of a paused uncross, for a command or request that needs its result. Until that returns true, nothing else may
+     * change the state, and no snapshot may start.
+     */
+    public boolean runCompletionStep(long timestampNs) {
+        if (!hasIncompleteUncross()) {
+            return true;
+        }
+        if (currentIndex == 0) {
+            startNextUncross(timestampNs);
+        }
+        uncrosser.runStep();
+        if (uncrosser.isFinished()) {
+            endCurrentAuction();
+        }
+        return !isCompleting();
+    }
+
+    /** After a loss of data nothing trades and every cancel works, so a paused uncross searches its price again later. */
+    public void abandonPausedUncross(long timestampNs) {
+        if (state.allocation.isActive()) {
+            startNextUncross(timestampNs);
+            uncrosser.endTrading();
+            table.setPrice(currentIndex, 0);
+            currentIndex = 0;
+        }
+    }
+
+    /** Tells whether an uncross that was due by {@code timeNs} must precede a close of the day. */
+    public boolean delaysCloseAt(long timeNs) {
+        return getNextEndTimeNs() <= timeNs && state.rules.alignsAuctionsWithCalendar();
     }
 
     /** Runs one step of an IndicateAuctions, like {@link #runUncrossStep}. Only a replica that publishes a feed searches the prices. */
@@ -213,6 +254,21 @@ public final class Auctions {
         return !isPricingIndication;
     }
 
+    private void startNextUncross(long timestampNs) {
+        reports.setTimestamp(timestampNs);
+        currentIndex = state.allocation.isActive()
+                ? state.allocation.getInstrumentIndex()
+                : ends.first().instrumentIndex();
+        instrumentVisitCount = 0;
+        uncrosser.startUncross(currentIndex);
+    }
+
+    private void endCurrentAuction() {
+        recordResult(currentIndex);
+        changePhase(currentIndex, /* isHalted= */ false, AuctionKind.NONE, 0);
+        currentIndex = 0;
+    }
+
     /** The closing price of an auction without a trade is that of the last trade. */
     private void recordResult(int instrumentIndex) {
         if (table.getPrice(instrumentIndex) != 0) {
@@ -233,6 +289,9 @@ public final class Auctions {
         Instrument previous = state.instruments.getInstrument(instrumentIndex);
         untrackAuction(previous);
         boolean isNewKind = kind != table.getKind(instrumentIndex);
+        if (isNewKind && kind != AuctionKind.NONE) {
+            parkOrders(instrumentIndex);
+        }
         if (previous.isInAuction() || kind != AuctionKind.NONE) {
             table.setAuction(instrumentIndex, kind, endTimeNs);
             state.depthIndex.dropDepths(instrumentIndex);
@@ -243,6 +302,21 @@ public final class Auctions {
                 && AuctionOnlyOrders.KINDS.contains(kind)
                 && state.auctionOnlyOrders.mayHaveOrders(instrumentIndex, kind)) {
             state.auctionOnlyOrders.listOrders(instrumentIndex, kind).forEachInt(order -> unparkOrder(order, current));
+        }
+    }
+
+    /** Takes the auction-only orders of the present auction out of the book, to wait for the next one of its kind. */
+    private void parkOrders(int instrumentIndex) {
+        AuctionKind kind = table.getKind(instrumentIndex);
+        if (AuctionOnlyOrders.KINDS.contains(kind)
+                && state.auctionOnlyOrders.mayHaveOrders(instrumentIndex, kind)
+                && state.rules.parksOrdersOfReplacedAuction()) {
+            state.auctionOnlyOrders.listOrders(instrumentIndex, kind).forEachInt(order -> {
+                if (!state.isCancelled(order)) {
+                    state.books.removeOrder(order);
+                    state.bookEvents.onOrderRemoved(order);
+                }
+            });
         }
     }
 
@@ -262,7 +336,13 @@ public final class Auctions {
                 && !current.halted()
                 && current.isInAuction()
                 && table.getEndTimeNs(current.index()) < state.hours.getNextOpenNs()) {
-            table.setAuction(current.index(), table.getKind(current.index()), state.hours.getNextOpenNs());
+            AuctionKind kind = table.getKind(current.index());
+            boolean wasHaltedAcrossClose = kind == AuctionKind.CLOSING && state.rules.parksOrdersOfReplacedAuction();
+            if (wasHaltedAcrossClose) {
+                parkOrders(current.index());
+            }
+            table.setAuction(
+                    current.index(), wasHaltedAcrossClose ? AuctionKind.VOLATILITY : kind, state.hours.getNextOpenNs());
         }
         // An uncross that does not continue at once must search its price again.
         if (table.getPrice(current.index()) != 0

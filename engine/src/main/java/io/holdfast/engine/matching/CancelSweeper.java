@@ -74,6 +74,11 @@ final class CancelSweeper {
             passes.putLong(sessionId, PASS_BARRIER, barrier);
         }
         if (order != 0 && state.orders.getOrderId(order) < barrier) {
+            if (state.allocation.mayContainOrder(order) && state.barriers.isCancelled(sessionId, order)) {
+                // The end of the pass would lift the barrier from a remainder, so the pass waits for the uncross.
+                passes.putInt(sessionId, CURSOR, order);
+                return;
+            }
             passes.putInt(sessionId, CURSOR, state.sessionOrders.getNextOrder(order));
             closer.applyBarriers(sessionId, order);
         } else {

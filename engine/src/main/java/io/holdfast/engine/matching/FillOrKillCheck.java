@@ -104,7 +104,7 @@ final class FillOrKillCheck {
         return depth == null || depth.cleanKey < taker.maxMakerKey;
     }
 
-    /** Tells whether the last result counted quantity in the level of the firm's first order. Hidden quantity refills behind that order. */
+    /** Tells whether the last result counted quantity in the level of the firm's first order. Before cluster version 6, that includes hidden quantity, which refills behind that order. */
     boolean isDecidedAtOwnLevel() {
         return isDecidedAtOwnLevel;
     }
@@ -148,12 +148,29 @@ final class FillOrKillCheck {
             extender.startForTaker(depth, taker.minQuantity - availableQuantity);
             return null;
         }
-        long ownKey = taker.stopsAtOwnOrder() ? tries.findFirstKey(getFirmTrie(depth), taker.maxMakerKey) : -1;
+        if (startsOutsideStaticBand(depth)) {
+            return taker.checksNotionalAtFills && exceedsNotionalLimit(depth, 1)
+                    ? Reason.NOTIONAL_LIMIT
+                    : Reason.UNFILLED_REMAINDER;
+        }
+        long ownKey = taker.stopsAtOwnOrder()
+                ? tries.findFirstKey(getFirmTrie(depth), taker.minMakerKey, taker.maxMakerKey)
+                : -1;
         isDecidedAtOwnLevel = ownKey >= 0 && sumForeignQuantity(depth, ownKey - 1) < taker.minQuantity;
         if (!isDecidedAtOwnLevel) {
             return decide(depth, availableQuantity, Reason.UNFILLED_REMAINDER);
         }
         return decideAtOwnLevel(depth, ownKey);
+    }
+
+    /** Tells whether the first foreign maker is beyond the end of the static band that does not confine the taker. */
+    private boolean startsOutsideStaticBand(BookDepth depth) {
+        if (!taker.isConfinedToStaticBand || !state.rules.countsWithinStaticBand()) {
+            return false;
+        }
+        long firstKey =
+                depth.instrument.toLevelKey(depth.isBuy, depth.isBuy ? taker.maxStaticPrice : taker.minStaticPrice);
+        return sumForeignQuantity(depth, Math.min(firstKey - 1, taker.maxMakerKey)) > 0;
     }
 
     private @Nullable Reason decideAtOwnLevel(BookDepth depth, long ownKey) {
@@ -165,7 +182,7 @@ final class FillOrKillCheck {
             startScan(Scan.POSITIONS, ownKey - 1, ownKey);
             return null;
         }
-        long ownPosition = tries.findFirstKey(firmPositions, Long.MAX_VALUE);
+        long ownPosition = tries.findFirstKey(firmPositions, 0, Long.MAX_VALUE);
         long precedingQuantity =
                 sumForeignQuantity(depth, ownKey - 1) + tries.sumQuantities(totalPositions, ownPosition - 1);
         return decide(depth, precedingQuantity, Reason.SELF_TRADE);
@@ -190,6 +207,12 @@ final class FillOrKillCheck {
 
     /** Returns the quantity up to {@code maxKey} with which the taker may trade. */
     private long sumForeignQuantity(BookDepth depth, long maxKey) {
+        return maxKey < taker.minMakerKey
+                ? 0
+                : sumForeignPrefix(depth, maxKey) - sumForeignPrefix(depth, taker.minMakerKey - 1);
+    }
+
+    private long sumForeignPrefix(BookDepth depth, long maxKey) {
         int firmTrie = getFirmTrie(depth);
         return tries.sumQuantities(depth.totalTrie, maxKey)
                 - (firmTrie == 0 ? 0 : tries.sumQuantities(firmTrie, maxKey));

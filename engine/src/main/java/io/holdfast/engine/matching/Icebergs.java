@@ -30,9 +30,11 @@ final class Icebergs {
         }
     }
 
-    /** Precedes the fills of an auction's trade. They take the hidden part first, so an uncross causes no refill. */
+    /** Precedes the fills of an auction's trade. Before cluster version 6 they take the hidden part first. */
     void publishAuctionTrade(int buyOrder, int sellOrder, long tradeId, long price, int quantity) {
-        if (orders.getHiddenQuantity(buyOrder) == 0 && orders.getHiddenQuantity(sellOrder) == 0) {
+        if (state.rules.uncrossesVisibleQuantityFirst()) {
+            publishVisibleFills(buyOrder, sellOrder, tradeId, price, quantity);
+        } else if (orders.getHiddenQuantity(buyOrder) == 0 && orders.getHiddenQuantity(sellOrder) == 0) {
             state.bookEvents.onAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
         } else {
             state.bookEvents.onHiddenTrade(orders.getInstrumentIndex(buyOrder), tradeId, price, quantity);
@@ -49,6 +51,49 @@ final class Icebergs {
         }
         if (leavesQuantity < visibleQuantity) {
             state.bookEvents.onOrderReduced(order, leavesQuantity);
+        }
+    }
+
+    /** Precedes the fills of a trade that takes more than the visible part of {@code maker}. */
+    void publishHiddenFill(int maker, long tradeId, long price, int quantity) {
+        state.bookEvents.onHiddenTrade(orders.getInstrumentIndex(maker), tradeId, price, quantity);
+        state.bookEvents.onOrderRemoved(maker);
+    }
+
+    /** The feed shows the trade once, at an order that displays all of its quantity if there is one. */
+    private void publishVisibleFills(int buyOrder, int sellOrder, long tradeId, long price, int quantity) {
+        int buyQuantity = getPublishedQuantity(buyOrder);
+        int sellQuantity = getPublishedQuantity(sellOrder);
+        if (sellQuantity >= quantity) {
+            state.bookEvents.onOrderExecuted(sellOrder, tradeId, price, quantity);
+            sellQuantity = 0;
+        } else if (buyQuantity >= quantity) {
+            state.bookEvents.onOrderExecuted(buyOrder, tradeId, price, quantity);
+            buyQuantity = 0;
+        } else {
+            state.bookEvents.onHiddenTrade(orders.getInstrumentIndex(buyOrder), tradeId, price, quantity);
+        }
+        takeVisiblePartFirst(buyOrder, buyQuantity, quantity);
+        takeVisiblePartFirst(sellOrder, sellQuantity, quantity);
+    }
+
+    /** A barrier has removed an allocated order from the feed, although it still trades. */
+    private int getPublishedQuantity(int order) {
+        boolean isRemoved =
+                state.allocation.isActive() && state.barriers.isCancelled(orders.getSessionId(order), order);
+        return isRemoved || !state.bookEvents.isVisible(order) ? 0 : orders.getVisibleQuantity(order);
+    }
+
+    /** {@code publishedQuantity} is what the feed has yet to lower by {@code quantity}. The refill follows the uncross. */
+    private void takeVisiblePartFirst(int order, int publishedQuantity, int quantity) {
+        int leavesQuantity = orders.getLeavesQuantity(order) - quantity;
+        if (quantity < publishedQuantity) {
+            state.bookEvents.onOrderReduced(order, publishedQuantity - quantity);
+        } else if (publishedQuantity != 0 && leavesQuantity != 0) {
+            state.bookEvents.onOrderRemoved(order);
+        }
+        if (orders.getHiddenQuantity(order) > leavesQuantity) {
+            orders.setHiddenQuantity(order, leavesQuantity);
         }
     }
 

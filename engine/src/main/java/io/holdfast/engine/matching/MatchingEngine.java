@@ -113,7 +113,7 @@ public final class MatchingEngine {
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
         matcher = new OrderMatcher(
-                state, closer, sweeps, reports, limits.maxCountedMakers(), this::startVolatilityAuction);
+                memory, state, closer, sweeps, reports, limits.maxCountedMakers(), this::startVolatilityAuction);
         RequestValidator validator = new RequestValidator(state, quota);
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
         ClOrdIdResolver resolver = state.createResolver(closer::applyBarriers);
@@ -346,6 +346,8 @@ public final class MatchingEngine {
     /** Called after an ActivateVersion, encoded with {@code leaderSchemaVersion}, has raised {@code previousVersion}. */
     public void onVersionRaised(int previousVersion, int leaderSchemaVersion, long timestampNs) {
         state.instruments.onVersionRaised(leaderSchemaVersion);
+        // What the index counts depends on the version.
+        state.depthIndex.dropAllDepths();
         if (previousVersion < ClusterVersion.V4 && state.rules.isVersion4Active()) {
             reports.setTimestamp(timestampNs);
             instrumentMerger.mergeDuplicates();
@@ -381,6 +383,10 @@ public final class MatchingEngine {
     /** Runs one more step of the current request, and tells whether it is finished. */
     public boolean resumeRequest() {
         if (isRequestUnanswered) {
+            if (auctions.hasIncompleteUncross() && needsCompleteUncross()) {
+                auctions.runCompletionStep(reports.getTimestamp());
+                return false;
+            }
             if (isLimitedByUnsweptOrders()) {
                 if (sweeps.trySweepForOpenOrderLimit(request.sessionId)) {
                     return false;
@@ -394,6 +400,11 @@ public final class MatchingEngine {
             }
             if (!handler.restoreNamedOrders(request)) {
                 prefetchLaterRequests();
+                return false;
+            }
+            if (state.allocation.isActive() && state.allocation.leavesRemainderOf(handler.findAmendedOrder(request))) {
+                // That remainder can be cancelled, but only after the order's trades.
+                auctions.runCompletionStep(reports.getTimestamp());
                 return false;
             }
             isRequestUnanswered = false;
@@ -411,6 +422,15 @@ public final class MatchingEngine {
         }
         evictOrdersIfDue(request.sessionId);
         return true;
+    }
+
+    /** Tells whether the request could cancel or halt without regard to the {@link UncrossAllocation}. */
+    private boolean needsCompleteUncross() {
+        return auctions.isCompleting()
+                || request != groupRequest
+                || quarantine.isActive()
+                || isLimitedByUnsweptOrders()
+                || mayBeLimitedByUnsweptNotional();
     }
 
     /** While one request waits for the history, the reads for the rest of its group run beside that. */

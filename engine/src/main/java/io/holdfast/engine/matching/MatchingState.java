@@ -56,6 +56,7 @@ final class MatchingState {
     final StaticBands staticBands;
     final AuctionTable auctionTable;
     final AuctionOnlyOrders auctionOnlyOrders;
+    final UncrossAllocation allocation;
     final StatusSubscriptions subscriptions;
     final Instruments instruments;
     final Orders orders;
@@ -117,8 +118,9 @@ final class MatchingState {
         orderIds = new OrderIdTable(memory.getCacheMemory(), orders, counters);
         heldCancelTargets = new HeldCancelTargets(memory, orders, sessionOrders, counters, orderIds, rules);
         lostOrderIds = new LostOrderIds(memory);
-        depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers);
+        depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers, rules);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
+        allocation = new UncrossAllocation(memory, orders, books);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue, bookEvents);
         ClOrdIdMover mover =

@@ -46,9 +46,11 @@ final class OrderCloser {
         Reason reason = state.selfTradeCancels.isCancelled(sessionId, order)
                 ? Reason.SELF_TRADE
                 : state.barriers.getCancelReason(sessionId, order);
-        if (reason != Reason.NONE) {
-            cancelOrder(sessionId, order, reason);
+        // The trades that an uncross has allocated precede the barrier.
+        if (reason == Reason.NONE || state.allocation.containsOrder(order)) {
+            return true;
         }
-        return reason == Reason.NONE;
+        cancelOrder(sessionId, order, reason);
+        return false;
     }
 }

@@ -251,8 +251,8 @@ final class OrderCommands {
     private void replaceOrder(Request request, int order) {
         boolean keepsPriority = request.price == orders.getPrice(order) && request.quantity < orders.getQuantity(order);
         if (keepsPriority) {
-            state.depthIndex.onQuantityLowered(order, request.quantity - orders.getFilledQuantity(order));
             icebergs.reduceOrder(order, request.quantity - orders.getFilledQuantity(order));
+            state.depthIndex.onQuantityLowered(order, request.quantity - orders.getFilledQuantity(order));
         } else {
             state.books.removeOrder(order);
             state.bookEvents.onOrderRemoved(order);

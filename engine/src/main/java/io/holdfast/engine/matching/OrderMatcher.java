@@ -5,6 +5,7 @@ import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
@@ -39,6 +40,7 @@ final class OrderMatcher {
     private final DepthExtender extender;
     private final FillOrKillCheck fillOrKillCheck;
     private final Icebergs icebergs;
+    private final RefillCredits refillCredits;
     private final OrderCloser closer;
     private final SweepScheduler sweeps;
     private final ReportWriter reports;
@@ -57,11 +59,12 @@ final class OrderMatcher {
     private int nextMakerToCount;
     private int countedMakers;
 
-    /** The index includes the makers beyond the band, so it cannot decide a fill-or-kill order that has skipped some. */
+    /** The count omits makers beyond the band, which CLEARING cancels if it succeeds. */
     private boolean hasSkippedMakers;
 
     /** A fill-or-kill order counts up to {@code maxCountedMakers} live makers before it uses the index. */
     OrderMatcher(
+            StateMemory memory,
             MatchingState state,
             OrderCloser closer,
             SweepScheduler sweeps,
@@ -77,6 +80,7 @@ final class OrderMatcher {
         this.extender = new DepthExtender(state, taker);
         this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
         this.icebergs = new Icebergs(state);
+        this.refillCredits = new RefillCredits(memory, state.rules);
         this.closer = closer;
         this.sweeps = sweeps;
         this.reports = reports;
@@ -121,6 +125,9 @@ final class OrderMatcher {
             state.bookEvents.onOrderAdded(sessionId, order);
         }
         books.addOrder(sessionId, order);
+        if (orders.getPrice(order) == 0 && orders.isBuy(order) && state.rules.separatesMarketOrdersFromHighestBid()) {
+            books.moveBeforeLimitOrders(order);
+        }
     }
 
     /** A killed order cancels no maker, so CLEARING follows only if the makers within the band suffice. */
@@ -128,6 +135,7 @@ final class OrderMatcher {
         startMatching();
         hasSkippedMakers = true;
         long firstKey = instrument.toLevelKey(taker.isMakerBuy, state.bands.getLimit(instrument, taker.isMakerBuy));
+        taker.minMakerKey = firstKey;
         nextMakerToCount = books.getFirstOrderAbove(taker.makerBook, firstKey - 1, taker.maxMakerKey);
     }
 
@@ -141,6 +149,7 @@ final class OrderMatcher {
             nextMakerToCount = books.getFirstOrder(taker.makerBook, taker.maxMakerKey);
             countedMakers = 0;
             hasSkippedMakers = false;
+            taker.minMakerKey = 0;
         }
     }
 
@@ -210,6 +219,8 @@ final class OrderMatcher {
             }
         } else if (exceedsNotionalLimit(maker)) {
             cancelTaker(Reason.NOTIONAL_LIMIT);
+        } else if (taker.isOutsideStaticBand(orders.getPrice(maker)) && state.rules.countsWithinStaticBand()) {
+            cancelTaker(Reason.UNFILLED_REMAINDER);
         } else {
             int hiddenQuantity = taker.stopsAtOwnOrder() ? orders.getHiddenQuantity(maker) : 0;
             unconfirmedQuantity -= orders.getLeavesQuantity(maker) - hiddenQuantity;
@@ -218,13 +229,17 @@ final class OrderMatcher {
         }
         if (unconfirmedQuantity <= 0) {
             finishCounting();
-        } else if (++countedMakers == maxCountedMakers && !hasSkippedMakers) {
+        } else if (++countedMakers == maxCountedMakers && (!hasSkippedMakers || state.rules.indexesEveryFillOrKill())) {
             phase = Phase.CHECKING;
         }
     }
 
     private void finishCounting() {
         phase = hasSkippedMakers ? Phase.CLEARING : Phase.MATCHING;
+        if (state.rules.countsWithinStaticBand()) {
+            // A FOK order ends within the band, and the rest of one with a MinQty is like any IOC order.
+            taker.endConfinement();
+        }
     }
 
     private void runCheckStep() {
@@ -232,7 +247,9 @@ final class OrderMatcher {
         if (reason == null) {
             return;
         }
-        if (reason == Reason.NONE) {
+        if (reason == Reason.NONE && state.rules.indexesEveryFillOrKill()) {
+            finishCounting();
+        } else if (reason == Reason.NONE) {
             boolean mayCountHiddenQuantity = fillOrKillCheck.isDecidedAtOwnLevel() && state.rules.appliesOrderTerms();
             phase = mayCountHiddenQuantity ? Phase.COUNTING : Phase.MATCHING;
         } else if (!state.rules.isVersion2Active() && fillOrKillCheck.mayCrossCancelledOrders()) {
@@ -263,7 +280,7 @@ final class OrderMatcher {
         }
     }
 
-    /** A confined taker gets here only before its first fill, if the best maker is beyond the band's other end. */
+    /** Before cluster version 6, a confined taker gets here, but only before its first fill, if the best maker is beyond the band's other end. */
     private void interruptTrading() {
         if (taker.isConfinedToStaticBand) {
             cancelTaker(Reason.UNFILLED_REMAINDER);
@@ -290,7 +307,11 @@ final class OrderMatcher {
     }
 
     private void executeTrade(int makerSessionId, int maker) {
-        int quantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getVisibleQuantity(maker));
+        int maxQuantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
+        int visibleQuantity = orders.getVisibleQuantity(maker);
+        boolean takesHiddenQuantity =
+                maxQuantity > visibleQuantity && !refillCredits.tryChargeRefill(taker.firmId, reports.getTimestamp());
+        int quantity = takesHiddenQuantity ? maxQuantity : Math.min(maxQuantity, visibleQuantity);
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
         if (state.rules.storesEveryTradePrice()) {
@@ -299,7 +320,11 @@ final class OrderMatcher {
             state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
-        state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
+        if (takesHiddenQuantity) {
+            icebergs.publishHiddenFill(maker, tradeId, price, quantity);
+        } else {
+            state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
+        }
         fillOrder(taker.sessionId, taker.order, tradeId, quantity, price, TradeFields.REMOVED_LIQUIDITY);
         fillOrder(makerSessionId, maker, tradeId, quantity, price, TradeFields.ADDED_LIQUIDITY);
         icebergs.refillOrder(makerSessionId, maker);

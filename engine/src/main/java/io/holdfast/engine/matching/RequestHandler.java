@@ -58,6 +58,11 @@ final class RequestHandler {
                                 || dropCopyStatus.restoreNamedOrders(request)));
     }
 
+    /** Returns the order of a cancel or replace, or 0. */
+    int findAmendedOrder(Request request) {
+        return request.isAmendment() && !request.isTruncated ? resolver.findAmendedOrder(request) : 0;
+    }
+
     void handleRequest(Request request) {
         switch (request.type) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL -> handleUpdate(request);
@@ -139,8 +144,7 @@ final class RequestHandler {
         if (firstUse != 0) {
             handleDuplicate(request, clOrdIds.getOrder(firstUse));
         } else {
-            int order = request.isAmendment() && !request.isTruncated ? resolver.findAmendedOrder(request) : 0;
-            commands.refuseUpdate(request, order, Reason.STORAGE_BUDGET);
+            commands.refuseUpdate(request, findAmendedOrder(request), Reason.STORAGE_BUDGET);
         }
     }
 

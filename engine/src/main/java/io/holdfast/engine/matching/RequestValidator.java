@@ -85,6 +85,9 @@ final class RequestValidator {
                 || instrument.index() != orders.getInstrumentIndex(order)) {
             return request.hasInstrumentMismatch ? Reason.INSTRUMENT_MISMATCH : Reason.ORDER_MISMATCH;
         }
+        if (state.allocation.containsOrder(order)) {
+            return Reason.FILLED_BY_UNCROSS;
+        }
         return request.type == RequestType.CANCEL
                 ? Reason.NONE
                 : validateReplace(request, order, instrument, endsOrder);
@@ -182,7 +185,7 @@ final class RequestValidator {
         if (policies.isFirmBlocked(request.sessionId)) {
             return Reason.FIRM_BLOCKED;
         }
-        if (!state.hours.isOpen()) {
+        if (!state.hours.isOpen() || state.hours.isCloseDeferred()) {
             return Reason.VENUE_CLOSED;
         }
         if (instrument.halted()) {

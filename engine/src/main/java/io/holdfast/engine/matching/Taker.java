@@ -30,6 +30,11 @@ final class Taker {
     int makerBook;
     long maxMakerKey;
 
+    /** The count of {@link #minQuantity} omits the makers with a lower key. */
+    long minMakerKey;
+
+    private long unconfinedMaxMakerKey;
+
     /** The price band at the taker's arrival applies to all its fills. */
     boolean hasBand;
 
@@ -77,9 +82,17 @@ final class Taker {
         }
     }
 
+    void endConfinement() {
+        if (isConfinedToStaticBand) {
+            isConfinedToStaticBand = false;
+            maxMakerKey = unconfinedMaxMakerKey;
+        }
+    }
+
     void confineToStaticBand(Instrument instrument) {
         if (minStaticPrice != 0) {
             isConfinedToStaticBand = true;
+            unconfinedMaxMakerKey = maxMakerKey;
             maxMakerKey = Math.min(
                     maxMakerKey, instrument.toLevelKey(isMakerBuy, isMakerBuy ? minStaticPrice : maxStaticPrice));
         }

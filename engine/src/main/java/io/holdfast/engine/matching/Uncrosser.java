@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching;
 
+import io.holdfast.engine.matching.AuctionLimits.LimitedOrder;
 import io.holdfast.engine.matching.book.AuctionOnlyOrders;
 import io.holdfast.engine.matching.book.OrderBooks;
 import io.holdfast.engine.matching.order.Instrument;
@@ -7,6 +8,8 @@ import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
+import java.util.Collections;
+import java.util.Iterator;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -17,10 +20,14 @@ final class Uncrosser {
     static final int VISITS_PER_STEP = 64;
 
     private enum Phase {
-        /** It follows TRADING too: cancels between two entries may have left the book crossed. */
+        /** It follows TRADING too: before cluster version 6, cancels between two entries may have left the book crossed. */
         PRICING,
-        /** Cancels the orders whose session's notional limit forbids the price, which is then searched again. */
+        /** Before cluster version 6, cancels the orders whose session's notional limit forbids the price, which is then searched again. */
         LIMITING,
+        /** Cancels the orders that the price omits for a notional limit. */
+        EXCLUDING,
+        /** Before the first pause, finds the last order of each side that will trade. */
+        ALLOCATING,
         TRADING,
         /** Cancels what is left of the market orders, and then of the orders at the opening or at the close. */
         CLEARING,
@@ -43,6 +50,11 @@ final class Uncrosser {
     private boolean isLimitingBids;
     private int nextLimitedOrder;
     private boolean hasCancelledOrder;
+
+    private Iterator<LimitedOrder> excludedOrders = Collections.emptyIterator();
+
+    private final AllocationCursor buyCursor = new AllocationCursor(/* isBuy= */ true);
+    private final AllocationCursor sellCursor = new AllocationCursor(/* isBuy= */ false);
 
     // The progress of CLEARING.
     private final IntArrayList auctionOnlyOrders = new IntArrayList();
@@ -73,7 +85,23 @@ final class Uncrosser {
     }
 
     boolean canPause() {
-        return phase == Phase.TRADING;
+        return phase == Phase.TRADING && (state.allocation.isActive() || !state.rules.allocatesUncrossTrades());
+    }
+
+    /** Starts the steps after which {@link #canPause} holds, if it needs any. */
+    void preparePause() {
+        if (phase == Phase.TRADING && !canPause()) {
+            phase = Phase.ALLOCATING;
+            buyCursor.startWalk();
+            sellCursor.startWalk();
+        }
+    }
+
+    /** Follows the last trade of the uncross. */
+    void endTrading() {
+        state.allocation.clearAllocation();
+        refillFirstOrder(getInstrument().bidBook());
+        refillFirstOrder(getInstrument().askBook());
     }
 
     /** Returns about how many orders it has visited, at most {@link #VISITS_PER_STEP}. Reading one counts an eighth. */
@@ -89,6 +117,8 @@ final class Uncrosser {
             switch (phase) {
                 case TRADING -> executeNextTrade();
                 case LIMITING -> limitNextOrder();
+                case EXCLUDING -> excludeNextOrder();
+                case ALLOCATING -> allocateNextTrade();
                 default -> clearNextOrder();
             }
         }
@@ -102,6 +132,23 @@ final class Uncrosser {
 
     private void finishPricing() {
         price = pricer.getPrice();
+        excludedOrders = pricer.listExcludedOrders().iterator();
+        if (excludedOrders.hasNext()) {
+            phase = Phase.EXCLUDING;
+        } else {
+            applyPrice();
+        }
+    }
+
+    private void excludeNextOrder() {
+        LimitedOrder excluded = excludedOrders.next();
+        closer.cancelOrder(orders.getSessionId(excluded.order()), excluded.order(), excluded.reason());
+        if (!excludedOrders.hasNext()) {
+            applyPrice();
+        }
+    }
+
+    private void applyPrice() {
         if (price == 0) {
             phase = Phase.CLEARING;
             collectAuctionOnlyOrders();
@@ -150,18 +197,58 @@ final class Uncrosser {
         int buyOrder = getFirstOrder(/* isBuy= */ true);
         int sellOrder = getFirstOrder(/* isBuy= */ false);
         if (buyOrder == 0 || sellOrder == 0) {
+            endTrading();
             startPricing();
             return;
         }
         int buyerId = orders.getSessionId(buyOrder);
         int sellerId = orders.getSessionId(sellOrder);
-        if (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder)) {
+        if (state.allocation.isActive()
+                || (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder))) {
             int quantity = Math.min(orders.getLeavesQuantity(buyOrder), orders.getLeavesQuantity(sellOrder));
             long tradeId = state.counters.allocateTradeId();
             matcher.recordLastTrade(instrumentIndex, tradeId, price);
             icebergs.publishAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
             matcher.fillOrder(buyerId, buyOrder, tradeId, quantity, price, TradeFields.AUCTION);
             matcher.fillOrder(sellerId, sellOrder, tradeId, quantity, price, TradeFields.AUCTION);
+            if (isFilledLastOrder(buyOrder) || isFilledLastOrder(sellOrder)) {
+                state.allocation.clearAllocation();
+            }
+        }
+    }
+
+    private boolean isFilledLastOrder(int order) {
+        return state.allocation.isLastOrder(order) && !orders.isOpen(order);
+    }
+
+    /** Makes the decisions of {@link #executeNextTrade} without a trade. */
+    private void allocateNextTrade() {
+        if (buyCursor.order == 0 || sellCursor.order == 0) {
+            phase = Phase.TRADING;
+            if (buyCursor.lastTradedOrder == 0) {
+                endTrading();
+                startPricing();
+            } else {
+                state.allocation.setAllocation(
+                        instrumentIndex,
+                        buyCursor.lastTradedOrder,
+                        sellCursor.lastTradedOrder,
+                        Math.max(buyCursor.getPartlyFilledOrder(), sellCursor.getPartlyFilledOrder()));
+            }
+        } else if (!buyCursor.tryRemoveCancelledOrders() && !sellCursor.tryRemoveCancelledOrders()) {
+            int quantity = Math.min(buyCursor.leavesQuantity, sellCursor.leavesQuantity);
+            buyCursor.takeQuantity(quantity);
+            sellCursor.takeQuantity(quantity);
+        }
+    }
+
+    /** An iceberg keeps its position while it trades, so only the first order can lack its visible part. */
+    private void refillFirstOrder(int book) {
+        int order = books.getFirstOrder(book, Long.MAX_VALUE);
+        if (order != 0
+                && orders.getVisibleQuantity(order) == 0
+                && closer.applyBarriers(orders.getSessionId(order), order)) {
+            icebergs.refillOrder(orders.getSessionId(order), order);
         }
     }
 
@@ -184,6 +271,9 @@ final class Uncrosser {
 
     private void clearNextOrder() {
         int order = books.getFirstOrder(getInstrument().bidBook(), Instrument.MARKET_ORDER_KEY);
+        if (order != 0 && orders.getPrice(order) != 0 && state.rules.separatesMarketOrdersFromHighestBid()) {
+            order = 0;
+        }
         order = order != 0 ? order : books.getFirstOrder(getInstrument().askBook(), Instrument.MARKET_ORDER_KEY);
         if (order == 0 && clearedCount < auctionOnlyOrders.size()) {
             order = auctionOnlyOrders.getInt(clearedCount++);
@@ -206,5 +296,53 @@ final class Uncrosser {
 
     private Instrument getInstrument() {
         return state.instruments.getInstrument(instrumentIndex);
+    }
+
+    /** The position of ALLOCATING on one side. */
+    private final class AllocationCursor {
+        int order;
+        int leavesQuantity;
+        int lastTradedOrder;
+
+        private final boolean isBuy;
+        private int book;
+        private long maxKey;
+
+        AllocationCursor(boolean isBuy) {
+            this.isBuy = isBuy;
+        }
+
+        void startWalk() {
+            book = getInstrument().getBook(isBuy);
+            maxKey = getMaxKey(isBuy);
+            lastTradedOrder = 0;
+            setOrder(books.getFirstOrder(book, maxKey));
+        }
+
+        /** Only their absence from the book tells the orders of an earlier barrier from those of a later one. */
+        boolean tryRemoveCancelledOrders() {
+            boolean isCancelled = state.barriers.isCancelled(orders.getSessionId(order), order);
+            if (isCancelled) {
+                setOrder(books.removeCancelledOrders(book, maxKey, order));
+            }
+            return isCancelled;
+        }
+
+        int getPartlyFilledOrder() {
+            return order == lastTradedOrder ? order : 0;
+        }
+
+        void takeQuantity(int quantity) {
+            lastTradedOrder = order;
+            leavesQuantity -= quantity;
+            if (leavesQuantity == 0) {
+                setOrder(books.getNextOrder(book, maxKey, order));
+            }
+        }
+
+        private void setOrder(int nextOrder) {
+            order = nextOrder;
+            leavesQuantity = order == 0 ? 0 : orders.getLeavesQuantity(order);
+        }
     }
 }

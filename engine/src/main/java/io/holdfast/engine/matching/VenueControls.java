@@ -32,6 +32,15 @@ public final class VenueControls {
         state.hours.setTradeEpochDay(epochDay);
     }
 
+    public boolean isCloseDeferred() {
+        return state.hours.isCloseDeferred();
+    }
+
+    /** Must precede the commands of each entry. {@code closeNs} is the scheduled close that waits for an uncross, or 0. */
+    public void setDeferredCloseNs(long closeNs) {
+        state.hours.setDeferredCloseNs(closeNs);
+    }
+
     /** Closes the venue until {@link #resumeTrading}, whatever the calendar says. Every later ID exceeds {@code lastUsedId}. */
     public void suspendTrading(long lastEntryTimeNs, long lastUsedId) {
         state.counters.raiseIds(lastUsedId);

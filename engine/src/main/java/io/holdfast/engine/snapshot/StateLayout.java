@@ -98,6 +98,10 @@ public final class StateLayout {
                 new Region(1, ClusterVersion.V5),
                 "matching.auctionSchedule matching.calendar.earlyClose matching.staticBands");
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.tickTables");
+        addRegions(new Region(1, ClusterVersion.V6), """
+                archive.trade-dates matching.calendar.deferredClose matching.uncrossAllocation
+                matching.refillCredits matching.refillCredits.chargeTimes
+                """);
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");
         addRegions(
                 new Region(1, ClusterVersion.V5),

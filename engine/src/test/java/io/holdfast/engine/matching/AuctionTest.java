@@ -8,6 +8,7 @@ import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.InstrumentPhase;
@@ -106,6 +107,8 @@ class AuctionTest {
 
     @Test
     void largeUncrossKeepsItsPriceOverSeveralEntriesAndHonoursCancels() {
+        // From version 6, that cancel is too late, as UncrossAllocationTest shows.
+        MatchingFixture fixture = new MatchingFixture(new WorkLimits(1, 32, 100_000), ClusterVersion.V5);
         fixture.setPhase(InstrumentPhase.AUCTION);
         IntStream.range(0, 600).forEach(index -> fixture.submitRequests(createSell(0, "s" + index, 1, 10 + index % 3)));
         fixture.submitRequests(createBuy(1, "buy", 1000, 15));
@@ -154,6 +157,35 @@ class AuctionTest {
                 "late 4/4 UNFILLED_REMAINDER");
         fixture.engine.closeDay();
         assertReports(fixture.finishBackgroundWork(), "next C/C END_OF_DAY");
+    }
+
+    @Test
+    void replacedAuctionParksItsAuctionOnlyOrders() {
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(createBuy(0, "open", 5, 10).withTimeInForce(TimeInForce.AT_THE_OPENING));
+        fixture.setPhase(InstrumentPhase.CLOSING_AUCTION);
+        fixture.submitRequests(createSell(1, "s", 5, 10));
+        assertReports(fixture.uncrossBook());
+
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        assertReports(fixture.uncrossBook(), "open F/2 5@10", "s F/2 5@10");
+    }
+
+    @Test
+    void highestBidRestsBehindMarketOrdersAndSurvivesTheUncross() {
+        fixture.defineInstrument("AAA", definition -> definition.maxPrice(Long.MAX_VALUE));
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(
+                createBuy(0, "first", 1, Long.MAX_VALUE),
+                createBuy(0, "second", 1, Long.MAX_VALUE),
+                createBuy(0, "third", 1, Long.MAX_VALUE),
+                createBuy(1, "market", 1, MARKET),
+                createSell(2, "s", 2, 10));
+
+        assertThat(fixture.uncrossBook()).map(TestReport::clOrdId).containsExactly("market", "s", "first", "s");
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(createBuy(1, "unfilled", 1, MARKET));
+        assertReports(fixture.uncrossBook(), "unfilled 4/4 UNFILLED_REMAINDER");
     }
 
     @Test

@@ -205,7 +205,7 @@ public final class MatchingFixture {
     }
 
     public void defineCalendar(TradingCalendar calendar) {
-        engine.getControls().defineCalendar(buffer, 0, calendar.encodeCommand(buffer, 0));
+        engine.getAuctionSchedule().changeCalendar(buffer, 0, calendar.encodeCommand(buffer, 0), timestampNs);
     }
 
     public DefineInstrumentDecoder getInstrument(int index) {
@@ -415,13 +415,18 @@ public final class MatchingFixture {
         return takeReports();
     }
 
-    /** Ends the auction of AAA. */
-    List<TestReport> uncrossBook() {
-        setPhase(InstrumentPhase.CONTINUOUS);
+    /** Applies UncrossAuctions until no auction is due. */
+    List<TestReport> applyDueUncrosses() {
         List<TestReport> uncrossReports = new ArrayList<>();
         while (engine.getAuctions().getNextEndTimeNs() <= timestampNs) {
             uncrossReports.addAll(applyUncross());
         }
         return uncrossReports;
+    }
+
+    /** Ends the auction of AAA. */
+    List<TestReport> uncrossBook() {
+        setPhase(InstrumentPhase.CONTINUOUS);
+        return applyDueUncrosses();
     }
 }

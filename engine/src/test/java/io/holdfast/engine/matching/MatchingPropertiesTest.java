@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -76,6 +77,20 @@ class MatchingPropertiesTest {
         compareWithModel(seed, quantum, VERSION_5_WITH_CONTROLS, RequestGenerator::generateDeepBookRequest);
     }
 
+    @Property(seed = "470", tries = 120, shrinking = ShrinkingMode.OFF)
+    void version6AgreesWithReferenceModel(@ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int quantum) {
+        for (int workload : List.of(VERSION_5_WITH_ORDER_TERMS, VERSION_5_WITH_CONTROLS)) {
+            compareWithModel(
+                    seed, quantum, workload, RequestGenerator::generateRequest, ModelComparison::activateVersion6);
+            compareWithModel(
+                    seed,
+                    quantum,
+                    workload,
+                    RequestGenerator::generateDeepBookRequest,
+                    ModelComparison::activateVersion6);
+        }
+    }
+
     @Property(seed = "4", tries = 40, shrinking = ShrinkingMode.OFF)
     void agreesWithReferenceModelOnDeepBooks(@ForAll long seed, @ForAll @IntRange(min = 1, max = 16) int quantum) {
         for (int activationStep : ACTIVATION_STEPS) {
@@ -85,6 +100,15 @@ class MatchingPropertiesTest {
 
     private static void compareWithModel(
             long seed, int quantum, int activationStep, Function<RequestGenerator, TestRequest> requestSource) {
+        compareWithModel(seed, quantum, activationStep, requestSource, ModelComparison::activateVersion5);
+    }
+
+    private static void compareWithModel(
+            long seed,
+            int quantum,
+            int activationStep,
+            Function<RequestGenerator, TestRequest> requestSource,
+            Consumer<ModelComparison> activateLatestVersion) {
         Random random = new Random(seed);
         RequestGenerator generator = new RequestGenerator(random);
         ModelComparison comparison = new ModelComparison(quantum, new Random(seed + 1));
@@ -99,7 +123,7 @@ class MatchingPropertiesTest {
             } else if (step == 0 && activationStep == VERSION_4_FROM_START) {
                 comparison.activateVersion4();
             } else if (step == 0 && activationStep <= VERSION_5_FROM_START) {
-                comparison.activateVersion5();
+                activateLatestVersion.accept(comparison);
             } else if (step % 500 == 0 && activationStep < 0) {
                 comparison.resumeAfterForcedRecovery(step * 400_000_000_000L);
             }

@@ -81,6 +81,12 @@ final class ModelComparison {
         model.isVersion5 = true;
     }
 
+    void activateVersion6() {
+        activateVersion5();
+        fixture.activateVersion(ClusterVersion.V6);
+        model.isVersion6 = true;
+    }
+
     /** Cancels one of the day's trades, if there is any, and then tries that again. */
     void cancelRandomTrade() {
         if (!model.trades.isEmpty()) {
@@ -159,8 +165,12 @@ final class ModelComparison {
         if (!model.delistedSymbols.isEmpty()) {
             return;
         }
+        if (model.controls.maxExecutedNotional != 0 && model.isVersion6) {
+            // The check of the daily limit counts the orders of a bulk cancel until they are reported.
+            finishBackgroundWork();
+        }
         model.haltedSymbols.clear();
-        if (model.auctionSymbols.add("AAA")) {
+        if (model.auctionSymbols.add("AAA") || (model.isVersion6 && random.nextInt(3) == 0)) {
             boolean isClosing = usesAuctionOnlyOrders && random.nextBoolean();
             fixture.setPhase(isClosing ? InstrumentPhase.CLOSING_AUCTION : InstrumentPhase.AUCTION);
             model.unparkOrders("AAA", isClosing ? TimeInForce.AT_THE_CLOSE : TimeInForce.AT_THE_OPENING);

@@ -53,6 +53,7 @@ final class ReferenceModel {
     boolean isVersion2;
     boolean isVersion4;
     boolean isVersion5;
+    boolean isVersion6;
     boolean isBudgetUsedUp;
 
     /** In time priority. */
@@ -78,6 +79,7 @@ final class ReferenceModel {
     private static final class Order {
         final TestRequest entry;
         boolean isParked;
+        boolean isConfinedToStaticBand;
         long orderId;
         String clOrdId;
         String account;
@@ -205,8 +207,11 @@ final class ReferenceModel {
     }
 
     void unparkOrders(String symbol, TimeInForce timeInForce) {
-        joinedTimesInForce.put(symbol, timeInForce);
+        if (joinedTimesInForce.put(symbol, timeInForce) == timeInForce) {
+            return;
+        }
         for (Order order : auctionOnlyOrders) {
+            order.isParked |= order.entry.symbol.equals(symbol);
             if (order.isOpen() && order.entry.symbol.equals(symbol) && order.entry.timeInForce == timeInForce) {
                 order.isParked = false;
                 restOrder(order);
@@ -215,7 +220,7 @@ final class ReferenceModel {
     }
 
     void uncrossBook(String symbol) {
-        long price = findAuctionPrice(symbol);
+        long price = isVersion6 ? excludeOrdersAndFindPrice(symbol) : findAuctionPrice(symbol);
         while (price != 0) {
             List<Order> bids = listAuctionOrders(symbol, true, price);
             List<Order> offers = listAuctionOrders(symbol, false, price);
@@ -224,9 +229,16 @@ final class ReferenceModel {
             }
             Order bid = bids.getFirst();
             Order offer = offers.getFirst();
-            executeTrade(bid, offer, Math.min(bid.getLeavesQuantity(), offer.getLeavesQuantity()), price);
+            long quantity = Math.min(bid.getLeavesQuantity(), offer.getLeavesQuantity());
+            if (isVersion6) {
+                bid.peakQuantity = Math.max(0, bid.getVisibleQuantity() - quantity);
+                offer.peakQuantity = Math.max(0, offer.getVisibleQuantity() - quantity);
+            }
+            executeTrade(bid, offer, quantity, price);
             controls.setStaticReferencePrice(symbol, price);
         }
+        selectOrders(order -> isInBook(order, symbol) && order.peakQuantity == 0)
+                .forEach(this::restOrder);
         restingOrders.stream()
                 .filter(order -> isInBook(order, symbol) && order.price == 0)
                 .sorted(Comparator.comparing(order -> !order.isBuy()))
@@ -238,6 +250,43 @@ final class ReferenceModel {
                 .forEach(order -> cancelOrder(order, Reason.UNFILLED_REMAINDER));
         joinedTimesInForce.remove(symbol);
         auctionSymbols.remove(symbol);
+    }
+
+    /** Like {@link #findAuctionPrice}, with the firms' daily limit, and with all cancels at the end. */
+    private long excludeOrdersAndFindPrice(String symbol) {
+        List<Order> candidates = Stream.concat(
+                        listAuctionOrders(symbol, true, 1).stream().filter(order -> order.price == 0),
+                        listAuctionOrders(symbol, false, Long.MAX_VALUE).stream())
+                .toList();
+        Map<Order, Reason> reasons = new HashMap<>();
+        long price;
+        int excludedCount;
+        do {
+            excludedCount = reasons.size();
+            price = ReferenceAuction.findPrice(
+                    selectOrders(order -> isInBook(order, symbol) && !reasons.containsKey(order)).stream()
+                            .map(Order::toInterest)
+                            .toList(),
+                    getReferencePrice(symbol));
+            Map<Integer, BigInteger> excessByFirm = new HashMap<>();
+            for (Order order : price == 0 ? List.<Order>of() : candidates) {
+                if (!order.toInterest().allowsPrice(price)) {
+                    continue;
+                }
+                BigInteger excess = excessByFirm.merge(
+                        getFirmId(order),
+                        multiplyExactly(price - order.price, order.getLeavesQuantity()),
+                        BigInteger::add);
+                if (exceedsNotional(getPolicy(order), price, order.quantity)) {
+                    reasons.put(order, Reason.NOTIONAL_LIMIT);
+                } else if (controls.maxExecutedNotional != 0
+                        && excess.compareTo(getFreeNotional(getFirmId(order)).max(BigInteger.ZERO)) > 0) {
+                    reasons.put(order, Reason.FIRM_EXECUTED_LIMIT);
+                }
+            }
+        } while (reasons.size() > excludedCount);
+        candidates.stream().filter(reasons::containsKey).forEach(order -> cancelOrder(order, reasons.get(order)));
+        return price;
     }
 
     /** Cancels the orders that the price would take above their notional limit, and then starts again. */
@@ -404,7 +453,9 @@ final class ReferenceModel {
         long minQuantity =
                 taker.entry.timeInForce == TimeInForce.FILL_OR_KILL ? taker.quantity : taker.entry.minQuantity;
         if (taker.isOpen() && minQuantity != 0) {
+            taker.isConfinedToStaticBand = true;
             killUnlessFillable(taker, minQuantity);
+            taker.isConfinedToStaticBand = !isVersion6;
         }
         while (taker.isOpen()
                 && !auctionSymbols.contains(taker.entry.symbol)
@@ -447,7 +498,9 @@ final class ReferenceModel {
         long availableQuantity = 0;
         for (Map.Entry<Order, Long> part : parts) {
             Reason reason = findReasonNotToTrade(taker, part.getKey());
-            if (reason == Reason.NONE) {
+            if (reason == Reason.NONE && isVersion6 && isOutsideStaticBand(part.getKey())) {
+                break;
+            } else if (reason == Reason.NONE) {
                 availableQuantity += part.getValue();
             } else if (reason != Reason.SELF_TRADE
                     || getPolicy(taker).selfTradePolicy() != SelfTradePolicy.CANCEL_RESTING) {
@@ -464,9 +517,7 @@ final class ReferenceModel {
     private void matchPair(Order taker, Order maker) {
         Reason reason = findReasonNotToTrade(taker, maker);
         SelfTradePolicy policy = getPolicy(taker).selfTradePolicy();
-        if (reason == Reason.NONE
-                && (controls.isAboveStaticBand(maker.entry.symbol, maker.price)
-                        || controls.isBelowStaticBand(maker.entry.symbol, maker.price))) {
+        if (reason == Reason.NONE && isOutsideStaticBand(maker)) {
             interruptTrading(taker);
             return;
         }
@@ -488,7 +539,7 @@ final class ReferenceModel {
     }
 
     private void interruptTrading(Order taker) {
-        if (isConfinedToStaticBand(taker)) {
+        if (taker.isConfinedToStaticBand) {
             cancelOrder(taker, Reason.UNFILLED_REMAINDER);
             return;
         }
@@ -500,15 +551,16 @@ final class ReferenceModel {
 
     private List<Order> listReachableMakers(Order taker) {
         return listMakers(taker.entry, taker.price).stream()
-                .filter(maker -> !isConfinedToStaticBand(taker)
+                .filter(maker -> !taker.isConfinedToStaticBand
                         || !(taker.isBuy()
                                 ? controls.isAboveStaticBand(maker.entry.symbol, maker.price)
                                 : controls.isBelowStaticBand(maker.entry.symbol, maker.price)))
                 .toList();
     }
 
-    private static boolean isConfinedToStaticBand(Order taker) {
-        return taker.entry.timeInForce == TimeInForce.FILL_OR_KILL || taker.entry.minQuantity != 0;
+    private boolean isOutsideStaticBand(Order maker) {
+        return controls.isAboveStaticBand(maker.entry.symbol, maker.price)
+                || controls.isBelowStaticBand(maker.entry.symbol, maker.price);
     }
 
     private long findTickSize(String symbol, long price) {

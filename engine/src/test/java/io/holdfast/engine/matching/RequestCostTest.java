@@ -258,6 +258,36 @@ class RequestCostTest {
         assertThat(fixture.engine.getRestingOrderCount()).isEqualTo(keptOrderCount);
     }
 
+    @Test
+    void icebergBeforeOwnOrderIsDecidedWithoutVisitingTheBook() {
+        fixture.defineSession(TAKER, TestPolicy.createUnlimited(TAKER, SelfTradePolicy.CANCEL_INCOMING));
+        enterSellOrders(MAKER, ORDER_COUNT, 1);
+        fixture.submitRequests(createSell(MAKER, "iceberg", 1000, 1).withMaxFloor(10), createSell(TAKER, "own", 1, 1));
+        for (int index = 0; index < FLOOD_SIZE; index++) {
+            assertKilled(ORDER_COUNT + 11, 1, Reason.SELF_TRADE);
+        }
+
+        assertThat(fixture.resumeCount).isLessThan(4 * RESUMES_PER_PASS);
+        assertThat(submitFillOrKill(ORDER_COUNT + 10, 1)).hasSize(1 + 2 * (ORDER_COUNT + 1));
+    }
+
+    @Test
+    void makerBeyondThePriceBandIsOmittedWithoutVisitingTheBook() {
+        fixture.defineSession(TAKER, TestPolicy.createUnlimited(TAKER, SelfTradePolicy.CANCEL_INCOMING));
+        fixture.submitRequests(createSell(MAKER, "stranded", 1, 10), createSell(TAKER, "own", 1, 11));
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            fixture.submitRequests(createSell(MAKER, "o" + index, 1, 100));
+        }
+        fixture.defineInstrument(
+                "AAA", definition -> definition.bandBasisPoints(1000).referencePrice(100));
+        for (int index = 0; index < FLOOD_SIZE; index++) {
+            assertKilled(ORDER_COUNT + 1, 100, Reason.UNFILLED_REMAINDER);
+        }
+
+        assertThat(fixture.resumeCount).isLessThan(4 * RESUMES_PER_PASS);
+        assertThat(submitFillOrKill(ORDER_COUNT, 100)).hasSize(1 + 2 + 2 * ORDER_COUNT);
+    }
+
     private void enterSellOrders(int sessionId, int orderCount, int levelCount) {
         for (int index = 0; index < orderCount; index++) {
             fixture.submitRequests(createSell(sessionId, "o" + fixture.inboundSeqNum, 1, 1 + index % levelCount));

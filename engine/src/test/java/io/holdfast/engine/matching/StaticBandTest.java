@@ -7,10 +7,15 @@ import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.sbe.InstrumentPhase;
+import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The static band is 90 to 110, and there are offers at 109 and 111. */
 class StaticBandTest {
@@ -67,6 +72,33 @@ class StaticBandTest {
                 "low 4/4 UNFILLED_REMAINDER");
 
         assertThat(fixture.engine.getAuctions().hasRunningAuctions()).isFalse();
+    }
+
+    /** Forty own orders outlast the count, so the index decides. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void killedOrderCancelsNoOwnOrderOutsideTheBand(int ownOrderCount) {
+        fixture.defineSession(0, TestPolicy.createUnlimited(0, SelfTradePolicy.CANCEL_RESTING));
+        IntStream.range(0, ownOrderCount).forEach(index -> fixture.submitRequests(createSell(0, "own" + index, 1, 85)));
+        fixture.submitRequests(createSell(1, "cheap", 1, 86));
+
+        assertReports(
+                fixture.submitRequests(createBuy(0, "fok", 1, 100).withTimeInForce(TimeInForce.FILL_OR_KILL)),
+                "fok 0/0",
+                "fok 4/4 UNFILLED_REMAINDER");
+    }
+
+    @Test
+    void orderThatHasItsMinQuantityStartsTheAuction() {
+        fixture.submitRequests(createSell(1, "second", 1, 109));
+
+        assertThat(fixture.submitRequests(createBuy(0, "ioc", 3, 112)
+                                .withTimeInForce(TimeInForce.IMMEDIATE_OR_CANCEL)
+                                .withMinQuantity(2))
+                        .getLast()
+                        .reason())
+                .isEqualTo(Reason.VOLATILITY_AUCTION);
+        assertThat(fixture.engine.getAuctions().getPhase(1)).isEqualTo(InstrumentPhase.AUCTION);
     }
 
     @Test

@@ -43,7 +43,7 @@ final class RejectCodes {
     /** Returns CxlRejReason(102). */
     static int getCxlRejReason(Reason reason, FixVersion version) {
         return switch (reason) {
-            case ORDER_NOT_OPEN -> 0;
+            case ORDER_NOT_OPEN, FILLED_BY_UNCROSS -> 0;
             case UNKNOWN_ORDER -> 1;
             case OUTSIDE_PRICE_BAND ->
                 switch (version) {

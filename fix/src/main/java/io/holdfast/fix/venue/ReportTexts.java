@@ -92,6 +92,7 @@ final class ReportTexts {
             case DUPLICATE_CL_ORD_ID -> "Duplicate ClOrdID(11)";
             case UNKNOWN_ORDER -> "Unknown order";
             case ORDER_NOT_OPEN -> "Order is no longer open";
+            case FILLED_BY_UNCROSS -> "The auction has filled the order; its fills follow";
             case ORDER_REPLACED_LATER -> "A later replace of the order was accepted first";
             case BUSINESS_REJECTED, STORAGE_REJECTED -> "Refused with a BusinessMessageReject";
             case ORDER_MISMATCH -> "Symbol(55) or Side(54) differs from the order's";

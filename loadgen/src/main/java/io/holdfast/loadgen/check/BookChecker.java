@@ -35,6 +35,9 @@ final class BookChecker {
 
     private long uncrossEpochNs;
 
+    /** The order of each side's last fill in that uncross, which keeps its position even if it is due for a refill. */
+    private final Map<Boolean, BookOrder> uncrossingOrdersBySide = new HashMap<>();
+
     private BookChecker(Findings findings) {
         this.findings = findings;
     }
@@ -97,6 +100,7 @@ final class BookChecker {
             order.applyRequest(report.session.getEvent(event.getLink(), request), event);
             taker = order;
             uncrossTicks = 0;
+            uncrossingOrdersBySide.clear();
         } else if (event.getExecType() == Codes.TRADE) {
             order.applyFill(event);
         }
@@ -129,7 +133,8 @@ final class BookChecker {
 
     /** {@code laterReports} start with {@code fill}, and the first {@code completeCount} of them have no gap. */
     private void checkAuctionFill(Report fill, List<Report> laterReports, int completeCount) {
-        if (!fill.order.isAuctionOnly) {
+        boolean isContinued = fill.order.equals(uncrossingOrdersBySide.put(fill.order.isBuy, fill.order));
+        if (!fill.order.isAuctionOnly && !isContinued) {
             checkPriority(fill);
         }
         // Orders that a new auction brings into the book need no request between two uncrosses.

@@ -123,17 +123,19 @@ final class CancelChecker {
                                 && order.hasOrderIdOf(event));
     }
 
-    /** The limit cancels a sell that would trade above its own price, in the log entry that has accepted its terms. */
+    /** The limit cancels a sell that would trade above its own price, in the log entry that has accepted its terms or in an uncross. */
     private boolean mayExceedDailyLimit(OrderState order, Event cancel) {
         Event event = new Event();
         return order.side != Codes.BUY
                 && rules.controls().firms().stream()
                         .anyMatch(firm -> firm.firm().equals(profile.firm()) && firm.maxExecutedNotional() != 0)
-                && IntStream.range(order.termsRequestIndex, history.getEventCount())
-                        .anyMatch(index -> history.getEvent(index, event).getType() == EventType.EXECUTION_REPORT
-                                && event.getLink() == order.termsRequestIndex
-                                && FirmChecker.isAcceptance(event)
-                                && event.getTransactEpochNs() == cancel.getTransactEpochNs());
+                && (venueEvents.mayHaveAuctions()
+                        || IntStream.range(order.termsRequestIndex, history.getEventCount())
+                                .anyMatch(
+                                        index -> history.getEvent(index, event).getType() == EventType.EXECUTION_REPORT
+                                                && event.getLink() == order.termsRequestIndex
+                                                && FirmChecker.isAcceptance(event)
+                                                && event.getTransactEpochNs() == cancel.getTransactEpochNs()));
     }
 
     private boolean hasMassCancelBetween(OrderState order, Event report) {

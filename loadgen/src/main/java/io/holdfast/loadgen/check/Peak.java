@@ -9,6 +9,9 @@ final class Peak {
     /** What incoming orders may take before the next refill. */
     private int remainingQuantity;
 
+    /** The TransactTime of the last uncross that has used up the visible part. Its refill follows all of that uncross's fills. */
+    private long refillingUncrossNs;
+
     /** {@code request} is the new order. */
     Peak(Event request) {
         maxFloor = request.getMaxFloor();
@@ -24,11 +27,15 @@ final class Peak {
         remainingQuantity = maxFloor;
     }
 
-    /** Tells whether {@code fill} has caused a refill. Neither an incoming order nor an auction takes from the visible part. */
+    /** Tells whether {@code fill} has caused a refill. An incoming order takes nothing from the visible part. */
     boolean applyFill(Event fill) {
-        remainingQuantity -= fill.hasFlag(Event.ADDED_LIQUIDITY) ? fill.getLastQuantity() : 0;
+        if (fill.isAuctionFill() && fill.getTransactEpochNs() == refillingUncrossNs) {
+            return true;
+        }
+        remainingQuantity -= fill.hasFlag(Event.ADDED_LIQUIDITY) || fill.isAuctionFill() ? fill.getLastQuantity() : 0;
         boolean isUsedUp = remainingQuantity <= 0;
         if (isUsedUp) {
+            refillingUncrossNs = fill.isAuctionFill() ? fill.getTransactEpochNs() : 0;
             refill();
         }
         return isUsedUp;

@@ -52,6 +52,7 @@ class InstrumentIdentifiersTest {
             broker.expectResponse(formatBuy("D", "|55=EQNR|207=XOSLX"), "150=8|103=11");
             broker.expectResponse(formatBuy("E", "|55=DE0007164600" + ISIN), "150=8|103=11");
             broker.expectResponse(formatBuy("F", "|55=SYM0000" + ISIN), "150=8|103=11");
+            broker.expectResponse(formatBuy("F2", "|55=SYM0000|15=SEK" + ISIN), "150=8|103=11");
             broker.expectResponse(formatBuy("G", "|55=SYM0000|15=USD|48=US0378331005|22=4"), "150=0");
             broker.expectResponse(formatBuy("H", "|55=[N/A]|48=US0378331005|22=4"), "150=8|103=1");
 

@@ -1,5 +1,6 @@
 package io.holdfast.engine.matching.book;
 
+import io.holdfast.engine.matching.order.MatchingRules;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.table.RecordTable;
 import io.holdfast.engine.memory.StateMemory;
@@ -27,6 +28,9 @@ public final class DepthIndex {
 
     private static final int PREVIOUS_IN_LIST = 8;
 
+    /** The part of an iceberg's counted quantity that the positions omit, because it refills behind its level. */
+    private static final int HIDDEN_QUANTITY = 12;
+
     /** Records exist for blocks of 2^6 consecutive order handles. */
     private static final int BLOCK_BITS = 6;
 
@@ -48,6 +52,7 @@ public final class DepthIndex {
     private final Instruments instruments;
     private final IntUnaryOperator firmIdOfSession;
     private final Barriers barriers;
+    private final MatchingRules rules;
 
     private @Nullable BookDepth[] depths = NO_DEPTHS;
     private int lastGeneration;
@@ -58,7 +63,9 @@ public final class DepthIndex {
             Orders orders,
             Instruments instruments,
             IntUnaryOperator firmIdOfSession,
-            Barriers barriers) {
+            Barriers barriers,
+            MatchingRules rules) {
+        this.rules = rules;
         this.tries = new QuantityTries(cacheMemory);
         this.records = new RecordTable(cacheMemory, "matching.depth.orders", RECORD_SIZE);
         this.listLinks = new RecordTable(cacheMemory, "matching.depth.listLinks", RECORD_SIZE);
@@ -134,7 +141,7 @@ public final class DepthIndex {
         }
     }
 
-    /** Called while the order still has the price at which it rests. */
+    /** Called while the order still has the price at which it rests, and after any reduction of its hidden quantity. */
     public void onQuantityLowered(int order, int leavesQuantity) {
         BookDepth depth = findOrderDepth(order);
         if (depth != null && lowerQuantity(depth, order, leavesQuantity)) {
@@ -188,7 +195,9 @@ public final class DepthIndex {
         depth.orderCount++;
         records.putInt(record, POSITION, depth.lastPosition);
         records.putInt(record, COUNTED_QUANTITY, quantity);
-        addToTries(depth, order, key, depth.lastPosition, quantity);
+        int hiddenQuantity = rules.indexesEveryFillOrKill() ? orders.getHiddenQuantity(order) : 0;
+        listLinks.putInt(record, HIDDEN_QUANTITY, hiddenQuantity);
+        addToTries(depth, order, key, depth.lastPosition, quantity, hiddenQuantity);
     }
 
     /** Adds what is counted of {@code order} to a new trie, under its level {@code key}. */
@@ -199,9 +208,14 @@ public final class DepthIndex {
         }
     }
 
-    /** Adds what is counted of {@code order} to a new nested trie. */
+    /** Adds what is counted of {@code order}, without its hidden part, to a new nested trie. */
     public void copyByPosition(BookDepth depth, int order, int nestedTrie) {
-        copyByKey(depth, order, records.getInt(findOrCreateRecord(order), POSITION), nestedTrie);
+        int record = findOrCreateRecord(order);
+        int quantity = getCountedQuantity(depth, order);
+        if (quantity != 0) {
+            tries.addQuantity(
+                    nestedTrie, records.getInt(record, POSITION), quantity - listLinks.getInt(record, HIDDEN_QUANTITY));
+        }
     }
 
     /** Tells whether a barrier has been added for a session's list since its first order joined it. */
@@ -249,7 +263,13 @@ public final class DepthIndex {
         addToList(depth, sessionId, order);
         depth.orderCount++;
         depth.cancelledOrderCount--;
-        addToTries(depth, order, getLevelKey(depth, order), records.getInt(record, POSITION), quantity);
+        addToTries(
+                depth,
+                order,
+                getLevelKey(depth, order),
+                records.getInt(record, POSITION),
+                quantity,
+                listLinks.getInt(record, HIDDEN_QUANTITY));
         return nextOrder;
     }
 
@@ -304,16 +324,23 @@ public final class DepthIndex {
         int record = findOrCreateRecord(order);
         records.putInt(record, COUNTED_QUANTITY, quantity);
         depth.orderCount -= quantity == 0 ? 1 : 0;
-        addToTries(depth, order, key, records.getInt(record, POSITION), quantity - countedQuantity);
+        int countedHiddenQuantity = orders.hasExtendedTerms(order) ? listLinks.getInt(record, HIDDEN_QUANTITY) : 0;
+        int hiddenDelta = 0;
+        if (countedHiddenQuantity != 0) {
+            hiddenDelta = Math.min(quantity, orders.getHiddenQuantity(order)) - countedHiddenQuantity;
+            listLinks.putInt(record, HIDDEN_QUANTITY, countedHiddenQuantity + hiddenDelta);
+        }
+        addToTries(depth, order, key, records.getInt(record, POSITION), quantity - countedQuantity, hiddenDelta);
         return true;
     }
 
-    private void addToTries(BookDepth depth, int order, long key, int position, int delta) {
-        boolean hasPositions = tries.addQuantity(depth.totalTrie, key, position, delta, depth.splitKeys.contains(key));
+    private void addToTries(BookDepth depth, int order, long key, int position, int delta, int hiddenDelta) {
+        boolean hasPositions = tries.addQuantity(
+                depth.totalTrie, key, delta, position, delta - hiddenDelta, depth.splitKeys.contains(key));
         if (!depth.triesByFirm.isEmpty()) {
             int firmTrie = depth.triesByFirm.get(firmIdOfSession.applyAsInt(orders.getSessionId(order)));
             if (firmTrie != 0) {
-                tries.addQuantity(firmTrie, key, position, delta, hasPositions);
+                tries.addQuantity(firmTrie, key, delta, position, delta - hiddenDelta, hasPositions);
             }
         }
     }

@@ -63,8 +63,10 @@ final class IdentifierIndex {
     /**
      * Selects the instrument of a request without a symbol, or deselects one that its identifiers contradict. A cancel with the right
      * symbol must work even if the identifiers have changed since its order's entry.
+     *
+     * @param comparesIsinAlone whether an ISIN is another instrument's even if the request's currency or MIC is not
      */
-    void applyIdentifiers(Request request) {
+    void applyIdentifiers(Request request, boolean comparesIsinAlone) {
         Instrument instrument = request.instrument;
         if (instrument == null) {
             int index = request.symbol.equals(NO_SYMBOL) ? findOnlyIndex(request.identifiers) : 0;
@@ -77,7 +79,10 @@ final class IdentifierIndex {
         IdentifierCodes codes = getCodes(instrument.index());
         if (request.type != RequestType.CANCEL
                 && (codes.contradicts(request.identifiers)
-                        || (!codes.hasIsin() && findOnlyIndex(request.identifiers) != 0))) {
+                        || (!codes.hasIsin()
+                                && (comparesIsinAlone
+                                        ? isListedIsin(request.identifiers)
+                                        : findOnlyIndex(request.identifiers) != 0)))) {
             request.instrument = null;
             request.hasInstrumentMismatch = true;
         }
@@ -98,6 +103,17 @@ final class IdentifierIndex {
     private boolean matchesIsin(int index, IdentifierCodes requested) {
         IdentifierCodes codes = getCodes(index);
         return codes.hasIsin() && codes.hasSameIsin(requested) && !codes.contradicts(requested);
+    }
+
+    private boolean isListedIsin(IdentifierCodes requested) {
+        IntArrayList candidates = indexesByIsinHash.get(requested.getIsinHash());
+        for (int position = 0; candidates != null && position < candidates.size(); position++) {
+            int index = candidates.getInt(position);
+            if (getCodes(index).hasIsin() && getCodes(index).hasSameIsin(requested) && !symbols.isSuperseded(index)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private IdentifierCodes getCodes(int index) {

@@ -128,7 +128,7 @@ public final class Instruments {
     /** Corrects the instrument that the symbol of a request has selected, if it has an ISIN, a currency or a MIC. */
     public void applyIdentifiers(Request request) {
         if (request.tryTakeIdentifiers()) {
-            identifierIndex.applyIdentifiers(request);
+            identifierIndex.applyIdentifiers(request, /* comparesIsinAlone= */ version.isAtLeast(ClusterVersion.V6));
         }
     }
 

@@ -48,6 +48,12 @@ public final class LevelRuns {
         return records.getInt(run, NEXT_RUN);
     }
 
+    /** Returns 0 for the first run of a level. */
+    int getPreviousRun(int run) {
+        int previous = records.getInt(run, PREVIOUS_RUN);
+        return previous != 0 && getNextRun(previous) == run ? previous : 0;
+    }
+
     int appendRun(int level) {
         int last = getLastRun(level);
         int run = levels.allocateLevel(levels.getKey(level));

@@ -9,6 +9,7 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import java.util.Arrays;
 import org.agrona.collections.Hashing;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The time-priority queue of each price level, as {@link LevelRuns} that are doubly linked lists through the orders.
@@ -68,6 +69,25 @@ public final class OrderBooks {
         linkNeighbors(order, -run);
         depthIndex.onOrderAdded(sessionId, order, key);
         return isSampled(order) && addToOrderCount(order, ORDERS_PER_SAMPLE) > minDeepOrderCount;
+    }
+
+    /**
+     * Follows the addition of a market order. A bid of Long.MAX_VALUE ticks has the key of market orders, so any such bids go behind it
+     * again, in their order.
+     */
+    public void moveBeforeLimitOrders(int marketOrder) {
+        IntArrayList limitOrders = null;
+        for (int order = getPreviousInLevel(marketOrder);
+                order != 0 && orders.getPrice(order) != 0;
+                order = getPreviousInLevel(order)) {
+            limitOrders = limitOrders == null ? new IntArrayList() : limitOrders;
+            limitOrders.addInt(order);
+        }
+        while (limitOrders != null && !limitOrders.isEmpty()) {
+            int order = limitOrders.popInt();
+            removeOrder(order);
+            addOrder(orders.getSessionId(order), order);
+        }
     }
 
     /** Takes the first run out of a book and returns it, or returns 0 if it has orders of several sessions. */
@@ -177,6 +197,32 @@ public final class OrderBooks {
         return link != 0 && !runs.isDetached(-link);
     }
 
+    /** Tells whether an open order is in the book of {@code otherOrder}, and not behind that. It takes a walk over the level's runs. */
+    public boolean isAtOrBefore(int order, int otherOrder) {
+        if (!isInBook(order)) {
+            return false;
+        }
+        if (getLevelKey(order) != getLevelKey(otherOrder)) {
+            return getLevelKey(order) < getLevelKey(otherOrder);
+        }
+        int link = order;
+        while (link > 0 && link != otherOrder) {
+            link = orders.getLink(link, NEXT_IN_LEVEL);
+        }
+        if (link == otherOrder) {
+            return true;
+        }
+        int otherLink = otherOrder;
+        while (otherLink > 0) {
+            otherLink = orders.getLink(otherLink, NEXT_IN_LEVEL);
+        }
+        int run = runs.getNextRun(-link);
+        while (run != 0 && run != -otherLink) {
+            run = runs.getNextRun(run);
+        }
+        return run != 0;
+    }
+
     /** Returns the run that {@code order} starts if a barrier covers all of it, or 0. */
     private int findCancelledRun(int order) {
         int run = -orders.getLink(order, PREVIOUS_IN_LEVEL);
@@ -186,6 +232,16 @@ public final class OrderBooks {
                                         runs.getSessionId(run), order, runs.hasGoodTillCancelOrder(run))
                 ? run
                 : 0;
+    }
+
+    /** Returns 0 for the first order of a level. */
+    private int getPreviousInLevel(int order) {
+        int previous = orders.getLink(order, PREVIOUS_IN_LEVEL);
+        if (previous > 0) {
+            return previous;
+        }
+        int previousRun = runs.getPreviousRun(-previous);
+        return previousRun == 0 ? 0 : levels.getOrder(previousRun, LAST_ORDER);
     }
 
     private static boolean isSampled(int order) {

@@ -38,15 +38,16 @@ public final class QuantityTries {
     }
 
     void addQuantity(int trie, long key, long delta) {
-        addQuantity(trie, key, 0, delta, false);
+        addQuantity(trie, key, delta, 0, 0, false);
     }
 
     /**
      * Adds a {@code delta} that is not 0, and tells whether the entry has a nested trie.
      *
+     * @param positionDelta the part of {@code delta} that the nested trie gets, under {@code position}
      * @param nestsNewEntry whether the entry gets a nested trie if it does not exist yet
      */
-    boolean addQuantity(int trie, long key, int position, long delta, boolean nestsNewEntry) {
+    boolean addQuantity(int trie, long key, long delta, int position, long positionDelta, boolean nestsNewEntry) {
         int entry = tries.findOrCreateLevel(trie, key);
         if (nestsNewEntry && getSum(-entry) == 0) {
             entries.putInt(entry, ENTRY_NESTED_TRIE, createTrie());
@@ -57,8 +58,8 @@ public final class QuantityTries {
             nodes.putLong(node, NODE_SUM, (sum != 0 ? sum : sumChildren(node, PriceLevels.CHILDREN_SIZE)) + delta);
         }
         int nestedTrie = entries.getInt(entry, ENTRY_NESTED_TRIE);
-        if (nestedTrie != 0) {
-            addQuantity(nestedTrie, position, delta);
+        if (nestedTrie != 0 && positionDelta != 0) {
+            addQuantity(nestedTrie, position, positionDelta);
         }
         long quantity = entries.getLong(entry, ENTRY_QUANTITY) + delta;
         if (quantity < 0) {
@@ -90,9 +91,10 @@ public final class QuantityTries {
         return child != 0 && tries.getKey(-child) <= maxKey ? sum + getSum(child) : sum;
     }
 
-    /** Returns the lowest key if it is at most {@code maxKey}, or -1. */
-    public long findFirstKey(int trie, long maxKey) {
-        return tries.hasLevelUpTo(trie, maxKey) ? tries.getKey(tries.getBestLevel(trie)) : -1;
+    /** Returns the lowest key from {@code minKey} to {@code maxKey}, or -1. */
+    public long findFirstKey(int trie, long minKey, long maxKey) {
+        int entry = minKey == 0 ? tries.getBestLevel(trie) : tries.findLevelAbove(trie, minKey - 1);
+        return entry != 0 && tries.getKey(entry) <= maxKey ? tries.getKey(entry) : -1;
     }
 
     /** Returns 0 if the entry of {@code key}, which must exist, has no nested trie. */

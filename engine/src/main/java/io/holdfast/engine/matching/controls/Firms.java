@@ -12,6 +12,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FirmInfoEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import java.math.BigInteger;
 
 /**
  * What applies to all sessions of a firm together: the kill switch, and the limits on open and on executed notional. The open
@@ -166,6 +167,14 @@ public final class Firms {
                 .addProduct(orders.canRest(order) ? orders.getPrice(order) : 0, quantity)
                 .addProduct(records.getLong(firmId, MAX_EXECUTED_NOTIONAL), Messages.PRICE_SCALE);
         return sum.isPositive() ? sum.divideRoundingDown(quantity) : 0;
+    }
+
+    /** Returns what the firm's daily limit leaves beside its executed and its open notional, and at least 0. */
+    public BigInteger computeFreeNotional(int firmId) {
+        addDailySum(loadOpenNotional(firmId), firmId)
+                .negateValue()
+                .addProduct(records.getLong(firmId, MAX_EXECUTED_NOTIONAL), Messages.PRICE_SCALE);
+        return sum.isPositive() ? sum.toBigInteger() : BigInteger.ZERO;
     }
 
     /** Encodes the fixed fields into an {@code encoder} that is already wrapped. */

@@ -1,5 +1,8 @@
 package io.holdfast.engine.matching.controls;
 
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
 /** A reusable signed integer of 128 bits, for sums of price times quantity. */
 final class Int128 {
     private long high;
@@ -30,6 +33,11 @@ final class Int128 {
 
     Int128 negateValue() {
         return setValue(~high, ~low).addValue(0, 1);
+    }
+
+    BigInteger toBigInteger() {
+        return new BigInteger(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
     }
 
     boolean isPositive() {

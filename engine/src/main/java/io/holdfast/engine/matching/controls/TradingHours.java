@@ -39,6 +39,12 @@ public final class TradingHours {
     /** Of the latest of several forced recoveries in one suspension. */
     private final LongTable latestDataLossTime;
 
+    /** One cell: the scheduled close that has passed and waits for an uncross, or 0. */
+    private final LongTable deferredClose;
+
+    /** A copy of that cell, because every order tests it. */
+    private long deferredCloseNs;
+
     private @Nullable TradingCalendar calendar;
     private boolean isOpen;
 
@@ -57,6 +63,8 @@ public final class TradingHours {
         earlyClose = new LongTable(memory, "matching.calendar.earlyClose", 2);
         dataLossTime = new LongTable(memory, "matching.dataLossTime", 1);
         latestDataLossTime = new LongTable(memory, "matching.latestDataLossTime", 1);
+        deferredClose = new LongTable(memory, "matching.calendar.deferredClose", 1);
+        deferredCloseNs = deferredClose.getValue(0, 0);
         updateOpenState();
         if (region.getInt(CALENDAR_LENGTH) != 0) {
             loadCalendar();
@@ -93,6 +101,22 @@ public final class TradingHours {
         return openNs == TradingCalendar.NEVER
                 ? openNs
                 : Math.clamp(timeNs, openNs, calendar.findPhase(openNs).endNs());
+    }
+
+    /** No order is accepted meanwhile, because it would join the day that has ended. */
+    public boolean isCloseDeferred() {
+        return deferredCloseNs != 0;
+    }
+
+    public long getDeferredCloseNs() {
+        return deferredCloseNs;
+    }
+
+    public void setDeferredCloseNs(long closeNs) {
+        if (closeNs != deferredCloseNs) {
+            deferredCloseNs = closeNs;
+            deferredClose.setValue(0, 0, closeNs);
+        }
     }
 
     /** Returns the trading date of the open day. */

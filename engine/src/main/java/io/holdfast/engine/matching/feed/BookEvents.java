@@ -106,9 +106,9 @@ public final class BookEvents {
         return listener != null;
     }
 
-    /** Tells whether the feed shows an order of a book. It omits market orders. */
+    /** Tells whether the feed shows an order of a book. It omits market orders, and an iceberg that waits for its refill in an uncross. */
     public boolean isVisible(int order) {
-        return orders.getPrice(order) != 0;
+        return orders.getPrice(order) != 0 && orders.getVisibleQuantity(order) != 0;
     }
 
     /** The order need not be in a book. */

@@ -74,6 +74,56 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V5);
     }
 
+    /** An auction's price and its indication both exclude the orders beyond a session's or a firm's limit. */
+    public boolean appliesLimitsInPricing() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** An uncross of several entries fixes its trades in the first one, so no later cancel changes them. */
+    public boolean allocatesUncrossTrades() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** Otherwise an uncross takes an iceberg's hidden part first, which the feed reveals. */
+    public boolean uncrossesVisibleQuantityFirst() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** Otherwise an auction keeps the auction-only orders of the one that it replaces. */
+    public boolean parksOrdersOfReplacedAuction() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** A new calendar applies to the running auctions, and a scheduled close waits for the uncrosses that precede it. */
+    public boolean alignsAuctionsWithCalendar() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** A firm without refill credit takes an iceberg's hidden part in one trade. */
+    public boolean limitsRefillRate() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** The static band applies to the count of a FOK order or a MinQty at both ends, and a MinQty only confines that count. */
+    public boolean countsWithinStaticBand() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** The depth index also decides a FOK order that meets hidden quantity or makers beyond the price band. */
+    public boolean indexesEveryFillOrKill() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** Otherwise the limits of a SecurityStatus ignore the tick table. */
+    public boolean publishesValidBandLimits() {
+        return isActive(ClusterVersion.V6);
+    }
+
+    /** A market buy precedes a limit buy with the same level key. */
+    public boolean separatesMarketOrdersFromHighestBid() {
+        return isActive(ClusterVersion.V6);
+    }
+
     /** Otherwise the terms in a request's attributes have no effect. */
     public boolean appliesOrderTerms() {
         return isActive(ClusterVersion.V5);

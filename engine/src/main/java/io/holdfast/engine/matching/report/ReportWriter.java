@@ -142,7 +142,13 @@ public final class ReportWriter {
     public void reportSecurityStatus(Request request, Instrument instrument) {
         startMarketStatus(request, Reason.NONE, instrument.getMarketStatus(hours.isOpen()));
         if (instrument.hasBand() && !instrument.isInAuction()) {
-            report.setMarketValues(bands.getLimit(instrument, false), bands.getLimit(instrument, true), 0);
+            long lowLimit = bands.getLimit(instrument, false);
+            long highLimit = bands.getLimit(instrument, true);
+            if (rules.publishesValidBandLimits()) {
+                lowLimit = instrument.tickTable().roundPriceUp(lowLimit, instrument.tickSize());
+                highLimit = instrument.tickTable().roundPriceDown(highLimit, instrument.tickSize());
+            }
+            report.setMarketValues(lowLimit, highLimit, 0);
         }
         publishMarketStatus(request, instrument.symbol());
     }

@@ -1,0 +1,13 @@
+# Bug 148: one order against icebergs overran the disk budget
+
+**Found by** a model that tested the market rules on real processes.
+
+**Symptom.** An IOC order against 500 icebergs of 1,000 slices took the data directory from 64 to 957 MiB, with a budget of 400.
+
+**Cause.** The budget reserves one trade for each resting order, and restricts a firm only between requests.
+
+**Fix.** `RefillCredits`, from cluster version 6. See [the decision](../decisions/refill-credits.md).
+
+**Test.** `IcebergTest.firmsCreditBoundsTheTradesOfASweep`, with one large order and with many small ones.
+
+**Cost.** For a firm beyond 10,000 refills a second, an iceberg's hidden part trades ahead of the later orders at its price. The load generator's checker does not know that rule.
