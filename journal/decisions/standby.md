@@ -21,7 +21,7 @@ A backup needs the archive, so learners now write and fetch one as matchers do. 
 
 A forced recovery lets MsgSeqNums go back, because brokers reset. One that does not reset would get numbers of lost messages again. The
 promotion therefore commits the existing `SetSequenceNumbers` for each session before any gateway starts. A flag in `RecordDataLoss` would be
-atomic, but is a new rule in the engine. Instead the file `last-reports.csv.unfinished` makes a repeated command continue.
+atomic, but is a new rule in the engine. Instead the file `last-reports.csv.unfinished` makes a repeated command continue, if `promotion.index` still equals the learner's last entry.
 
 ## The boundary
 

@@ -1692,6 +1692,12 @@
     <field name="level" id="1" type="int32" description="From 0, which evicts nothing, to 8, the initial level"/>
   </sbe:message>
 
+  <!-- From a promotion to a spare learner, which uses these logins until its own subscribers.csv is newer. -->
+  <sbe:message name="ReplaceSubscribers" id="330" sinceVersion="6">
+    <field name="commandId" id="1" type="int64"/>
+    <data name="content" id="2" type="Payload" description="Of a subscribers.csv"/>
+  </sbe:message>
+
   <!-- Quarantine: template IDs 520 to 539. -->
 
   <!-- An item of a QuarantineState. From an operator, it asks a replica to store the phase. -->

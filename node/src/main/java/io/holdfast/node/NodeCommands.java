@@ -130,7 +130,8 @@ public final class NodeCommands {
             file.requireLearners();
             NodeId nodeId = NodeNames.parseNode(config, NodeId.Kind.LEARNER, "learner-" + learnerId);
             AddressSpaceHolder.startHolding();
-            SubscriberReloader subscribers = SubscriberReloader.startReloading(file.getSubscribersPath());
+            SubscriberReloader subscribers =
+                    SubscriberReloader.startReloading(file.getSubscribersPath(), options.dataDirectory);
             ClassPreloader.loadModules(List.of(
                     Environment.class,
                     Messages.class,

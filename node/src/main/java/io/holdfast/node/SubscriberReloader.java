@@ -19,18 +19,20 @@ final class SubscriberReloader implements Supplier<FeedSubscribers> {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final Path file;
+    private final Path dataDirectory;
     private volatile FeedSubscribers subscribers;
     private FeedSubscribers lastContent;
     private @Nullable String lastFailure;
 
-    private SubscriberReloader(Path file) {
+    private SubscriberReloader(Path file, Path dataDirectory) {
         this.file = file;
-        lastContent = SubscribersFile.readSubscribers(file);
+        this.dataDirectory = dataDirectory;
+        lastContent = SubscribersFile.readLatestSubscribers(file, dataDirectory);
         subscribers = lastContent;
     }
 
-    static SubscriberReloader startReloading(Path file) {
-        SubscriberReloader reloader = new SubscriberReloader(file);
+    static SubscriberReloader startReloading(Path file, Path dataDirectory) {
+        SubscriberReloader reloader = new SubscriberReloader(file, dataDirectory);
         reloader.logSubscriberCount();
         Thread.ofPlatform().name("subscriber-reloader").daemon().start(() -> {
             while (true) {
@@ -50,7 +52,7 @@ final class SubscriberReloader implements Supplier<FeedSubscribers> {
     private void pollFile() {
         try {
             FeedSubscribers previousContent = lastContent;
-            lastContent = SubscribersFile.readSubscribers(file);
+            lastContent = SubscribersFile.readLatestSubscribers(file, dataDirectory);
             lastFailure = null;
             if (!lastContent.equals(subscribers) && lastContent.equals(previousContent)) {
                 subscribers = lastContent;

@@ -291,11 +291,22 @@ public final class ClusterArchive implements Archive {
         return findBlock(file, address, /* mayBeLost= */ false).orElseThrow();
     }
 
-    /** Like {@link #readBlocks}, but passes a block that no matcher has or can compute to {@code onLoss}, and goes on. */
+    /**
+     * Like {@link #readBlocks}, but passes a block that no matcher has or can compute to {@code onLoss}, and goes on.
+     *
+     * @param isClusterLost whether the learner is the only replica that is left
+     */
     public void readSurvivingBlocks(
-            ArchiveFile file, Membership membership, Consumer<ArchiveBlock> consumer, Consumer<String> onLoss) {
-        boolean mayBeLost = lastListing.days.stream()
-                .anyMatch(day -> day.file.equals(file) && membership.getComplement(day.reclaimedSet) == 0);
+            ArchiveFile file,
+            Membership membership,
+            boolean isClusterLost,
+            Consumer<ArchiveBlock> consumer,
+            Consumer<String> onLoss) {
+        boolean mayBeLost = (isClusterLost && learner != null)
+                ? streamInfos(learner)
+                        .anyMatch(info -> info.dayNumber() == file.day().dayNumber() && info.reclaimed() == Flag.TRUE)
+                : lastListing.days.stream()
+                        .anyMatch(day -> day.file.equals(file) && membership.getComplement(day.reclaimedSet) == 0);
         BlockAddress address = BlockAddress.ofFirstBlock(file.day());
         boolean hasNext = true;
         while (hasNext) {

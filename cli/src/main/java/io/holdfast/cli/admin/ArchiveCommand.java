@@ -80,7 +80,8 @@ public final class ArchiveCommand {
                     selectDays(archive.getLastListing().days());
             new MoveTarget(directory)
                     .storeDays(
-                            (day, consumer) -> archive.readSurvivingBlocks(day, membership, consumer, this::acceptLoss),
+                            (day, consumer) -> archive.readSurvivingBlocks(
+                                    day, membership, /* isClusterLost= */ false, consumer, this::acceptLoss),
                             files,
                             archive.getLastListing().toCatalog());
             if (!movedDays.isEmpty()) {

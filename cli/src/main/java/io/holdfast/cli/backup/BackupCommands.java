@@ -48,29 +48,31 @@ public final class BackupCommands {
             NodeId source,
             Path directory,
             long bytesPerSecond,
-            boolean isClusterLost) {
+            AcceptedLoss acceptedLoss) {
         try (FileDisk disk = new FileDisk(directory)) {
             BackupDirectory.requireEmpty(disk, directory);
-            return new BackupDownload(client, source, disk, bytesPerSecond)
-                    .writeBackup(config, directory, isClusterLost);
+            return new BackupDownload(client, source, disk, bytesPerSecond, acceptedLoss)
+                    .writeBackup(config, directory);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the backup in " + directory + ": " + e, e);
         }
     }
 
     static void restoreBackup(
-            Path directory, BackupManifest manifest, ClusterConfig config, NodeId matcher, Path dataDirectory) {
-        try (FileDisk disk = new FileDisk(dataDirectory)) {
-            BackupDirectory.requireEmpty(disk, dataDirectory);
-            // The new format ID keeps out every node that returns on a disk from before the restore.
-            DataDirectories.restoreDirectory(
-                    config,
-                    matcher,
-                    disk,
-                    FormatIds.generateId(new SecureRandom()),
-                    manifest.toSnapshot(),
-                    () -> new BackupDirectory(directory).copyFiles(manifest, disk, dataDirectory));
-        }
+            Path directory,
+            BackupManifest manifest,
+            ClusterConfig config,
+            NodeId matcher,
+            FileDisk disk,
+            Path dataDirectory) {
+        // The new format ID keeps out every node that returns on a disk from before the restore.
+        DataDirectories.restoreDirectory(
+                config,
+                matcher,
+                disk,
+                FormatIds.generateId(new SecureRandom()),
+                manifest.toSnapshot(),
+                () -> new BackupDirectory(directory).copyFiles(manifest, disk, dataDirectory));
     }
 
     private static BackupManifest verifyBackup(Path directory) {
@@ -124,13 +126,7 @@ public final class BackupCommands {
                 printManifest(
                         output,
                         "Copied and verified",
-                        takeBackup(
-                                file.config(),
-                                client,
-                                source,
-                                directory,
-                                (long) rateMib << 20,
-                                /* isClusterLost= */ false));
+                        takeBackup(file.config(), client, source, directory, (long) rateMib << 20, AcceptedLoss.NONE));
             });
         }
     }
@@ -196,7 +192,10 @@ public final class BackupCommands {
                 throw new IllegalArgumentException(
                         directory + " belongs to cluster " + manifest.clusterId() + ", expected " + config.clusterId());
             }
-            restoreBackup(directory, manifest, config, matcher, dataDirectory);
+            try (FileDisk disk = new FileDisk(dataDirectory)) {
+                BackupDirectory.requireEmpty(disk, dataDirectory);
+                restoreBackup(directory, manifest, config, matcher, disk, dataDirectory);
+            }
             printManifest(output, "Restored", manifest);
         }
     }

@@ -53,16 +53,21 @@ final class BackupDownload {
     /** A peer takes several seconds to supply a whole segment. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Without peers, only the source's own memory and files can supply a record. */
+    private static final Duration LOCAL_REPAIR_TIMEOUT = Duration.ofSeconds(5);
+
     private final OperatorClient client;
     private final NodeId source;
     private final Disk disk;
     private final long bytesPerSecond;
+    private final AcceptedLoss acceptedLoss;
     private final SnapshotVerifier verifier;
     private final AlignedBuffer buffer = new AlignedBuffer();
     private final Map<FileExtent, String> checksums = new HashMap<>();
     private Instant dueTime = Instant.EPOCH;
 
-    BackupDownload(OperatorClient client, NodeId source, Disk disk, long bytesPerSecond) {
+    BackupDownload(OperatorClient client, NodeId source, Disk disk, long bytesPerSecond, AcceptedLoss acceptedLoss) {
+        this.acceptedLoss = acceptedLoss;
         this.client = client;
         this.source = source;
         this.disk = disk;
@@ -70,12 +75,9 @@ final class BackupDownload {
         verifier = new SnapshotVerifier(disk, EngineConfig.forProduction(), this::limitRate);
     }
 
-    /**
-     * {@code directory} is that of the disk.
-     *
-     * @param isClusterLost whether to go on without the archived days that the source lacks
-     */
-    BackupManifest writeBackup(ClusterConfig config, Path directory, boolean isClusterLost) throws IOException {
+    /** {@code directory} is that of the disk. */
+    BackupManifest writeBackup(ClusterConfig config, Path directory) throws IOException {
+        boolean isClusterLost = acceptedLoss != AcceptedLoss.NONE;
         ClusterArchive archive = new ClusterArchive(client, source.kind() == NodeId.Kind.LEARNER ? source : null);
         // The snapshot is taken later, so it needs none of the days that are removed here.
         List<ClusterArchive.Day> earlierDays = archive.listDaysOf(source);
@@ -96,7 +98,8 @@ final class BackupDownload {
                 .filter(day -> day.isLost(membership))
                 .forEach(day -> printLoss(day.file().getPath()));
         DirectoryArchive.copyDays(
-                (file, consumer) -> archive.readSurvivingBlocks(file, membership, consumer, BackupDownload::printLoss),
+                (file, consumer) -> archive.readSurvivingBlocks(
+                        file, membership, isClusterLost, consumer, BackupDownload::printLoss),
                 files,
                 disk,
                 ArchiveFile::getPath,
@@ -220,7 +223,8 @@ final class BackupDownload {
             verifier.verifyExtent(extent, hidesRecord, offset -> {
                 isDamaged.set(true);
                 return repairedOffsets.contains(toRepairOffset.applyAsLong(offset))
-                        && querySlice(extent, offset, /* startsRepair= */ false) == CommandOutcome.OK;
+                        && (acceptedLoss == AcceptedLoss.ARCHIVE_AND_REPORTS
+                                || querySlice(extent, offset, /* startsRepair= */ false) == CommandOutcome.OK);
             });
             if (isDamaged.get()) {
                 // The accepted damage would hide any that the backup's own disk has added.
@@ -231,16 +235,27 @@ final class BackupDownload {
                 printLoss("part of " + extent.path());
             }
         } catch (IOException e) {
-            throw new CommandException(
-                    "the copy from " + source + " failed its verification, so try another matcher: " + e.getMessage());
+            throw new CommandException("the copy from " + source + " failed its verification, so "
+                    + describeRemedy(extent) + ": " + e.getMessage());
         }
+    }
+
+    private String describeRemedy(FileExtent extent) {
+        if (acceptedLoss == AcceptedLoss.NONE) {
+            return "try another matcher";
+        }
+        return acceptedLoss == AcceptedLoss.ARCHIVE && SegmentFormat.parseSegmentIndex(extent.path()) >= 0
+                ? "promote another learner, or give the damaged reports up with stop_on_lost_report = false on the standby"
+                : "repeat the command, or promote another learner";
     }
 
     /** Returns whether the matcher has restored all that it can of the slice at {@code offset}. */
     private boolean tryRepairSlice(FileExtent extent, long offset) {
         querySlice(extent, offset, /* startsRepair= */ true);
         return Polling.waitUntil(
-                () -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.CONFLICT, REPAIR_TIMEOUT);
+                        () -> querySlice(extent, offset, /* startsRepair= */ false) != CommandOutcome.CONFLICT,
+                        acceptedLoss == AcceptedLoss.NONE ? REPAIR_TIMEOUT : LOCAL_REPAIR_TIMEOUT)
+                || acceptedLoss == AcceptedLoss.ARCHIVE_AND_REPORTS;
     }
 
     private CommandOutcome querySlice(FileExtent extent, long offset, boolean startsRepair) {

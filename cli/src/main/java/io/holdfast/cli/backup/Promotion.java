@@ -2,7 +2,9 @@ package io.holdfast.cli.backup;
 
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.config.ClusterConfig;
+import io.holdfast.config.ConfigException;
 import io.holdfast.config.file.ClusterFile;
+import io.holdfast.config.file.SubscribersFile;
 import io.holdfast.config.file.TextFiles;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
@@ -36,8 +38,16 @@ final class Promotion {
     /** Above all that a session can have used in the lost entries, even with the reserved ranges of several takeovers. */
     private static final long SKIPPED_SEQ_NUM_COUNT = 100_000_000;
 
+    private static final int MIN_SKIPPED_LEASE_COUNT = 4;
+
+    /** It lies in the data directory, which may be the only one that the node's user can write, or a mount point. */
+    private static final String BACKUP_DIRECTORY_NAME = "promotion-backup";
+
     private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 40;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A learner uses a new file of subscribers after its second poll. */
+    private static final Duration SUBSCRIBER_RELOAD_TIME = Duration.ofMillis(2500);
 
     /** Bounds the load of the state, and its download by the other matchers. */
     private static final Duration STATE_TIMEOUT = Duration.ofHours(1);
@@ -70,30 +80,43 @@ final class Promotion {
         }
     }
 
-    /** Restores a backup of {@code learner}, which it keeps in {@code backupDirectory} meanwhile. */
-    void copyState(
-            ClusterConfig venue,
-            OperatorClient venueClient,
-            NodeId learner,
-            Path backupDirectory,
-            boolean isClusterLost) {
+    /** Restores a backup of {@code learner}, and returns the index of its last log entry. */
+    long copyState(ClusterConfig venue, OperatorClient venueClient, NodeId learner, boolean isClusterLost) {
         for (NodeStatus matcher : client.queryMatchers().nodes()) {
             if (matcher.state() != null && !isEmpty(matcher)) {
                 throw createNotEmptyError(matcher);
             }
         }
+        Path backupDirectory = dataDirectory.resolve(BACKUP_DIRECTORY_NAME);
         try (FileDisk disk = new FileDisk(dataDirectory)) {
+            IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ false);
             BackupDirectory.requireEmpty(disk, dataDirectory);
+            try {
+                BackupManifest manifest = BackupCommands.takeBackup(
+                        venue,
+                        venueClient,
+                        learner,
+                        backupDirectory,
+                        UNLIMITED_BYTES_PER_SECOND,
+                        selectAcceptedLoss(isClusterLost));
+                ownedMatchers.add(RESTORED_MATCHER);
+                BackupCommands.restoreBackup(
+                        backupDirectory, manifest, standby.config(), RESTORED_MATCHER, disk, dataDirectory);
+                return manifest.logIndex();
+            } finally {
+                IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ true);
+            }
         }
-        IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ false);
-        try {
-            BackupManifest manifest = BackupCommands.takeBackup(
-                    venue, venueClient, learner, backupDirectory, UNLIMITED_BYTES_PER_SECOND, isClusterLost);
-            ownedMatchers.add(RESTORED_MATCHER);
-            BackupCommands.restoreBackup(backupDirectory, manifest, standby.config(), RESTORED_MATCHER, dataDirectory);
-        } finally {
-            IoUtil.delete(backupDirectory.toFile(), /* ignoreFailures= */ true);
+    }
+
+    /** A spare matcher that must stop on a lost report would do so at some time after the promotion. */
+    private AcceptedLoss selectAcceptedLoss(boolean isClusterLost) {
+        if (!isClusterLost) {
+            return AcceptedLoss.NONE;
         }
+        return standby.config().matcherSettings().storage().stopsOnLostReport()
+                ? AcceptedLoss.ARCHIVE
+                : AcceptedLoss.ARCHIVE_AND_REPORTS;
     }
 
     /** Starts the matchers, and returns once a majority runs and the restored one has loaded its state. */
@@ -164,11 +187,14 @@ final class Promotion {
     /** A broker that logs on without 141=Y must not get a number that a lost message had. Returns the number of sessions. */
     int raiseSequenceNumbers() {
         List<SessionInfo> sessions = client.listSessions();
+        long skippedCount = Math.max(
+                SKIPPED_SEQ_NUM_COUNT,
+                MIN_SKIPPED_LEASE_COUNT * standby.config().matcherSettings().sequenceLease());
         client.commitCommands(sessions.stream()
                         .map(session -> Requests.encodeSetSequenceNumbers(
                                 session.sessionId(),
                                 session.nextInboundSeqNum(),
-                                session.nextOutboundSeqNum() + SKIPPED_SEQ_NUM_COUNT))
+                                session.nextOutboundSeqNum() + skippedCount))
                         .toList())
                 .forEach(outcome -> OperatorClient.checkOutcome(outcome, "raising a session's MsgSeqNum"));
         return sessions.size();
@@ -178,7 +204,10 @@ final class Promotion {
     void startGateways(ClusterConfig venue) {
         List<NodeId> gateways = venue.listNodes(NodeId.Kind.GATEWAY);
         startNodes(gateways);
-        startNodes(standby.config().listNodes(NodeId.Kind.LEARNER));
+        List<NodeId> learners = standby.config().listNodes(NodeId.Kind.LEARNER);
+        startNodes(learners);
+        learners.forEach(this::sendSubscribers);
+        Polling.sleepFor(learners.isEmpty() ? Duration.ZERO : SUBSCRIBER_RELOAD_TIME);
         Predicate<ClusterStatus> isReady =
                 sample -> gateways.stream().map(sample::getNode).allMatch(NodeStatus::acceptsLogons);
         ClusterStatus status =
@@ -187,6 +216,18 @@ final class Promotion {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
                     "the standby is promoted, but not every gateway serves: " + status.describeProblems());
+        }
+    }
+
+    /** The learner's host has subscribers.csv as it was when the standby was deployed. */
+    private void sendSubscribers(NodeId learner) {
+        try {
+            String text = SubscribersFile.readText(standby.getSubscribersPath());
+            Polling.waitUntil(() -> client.queryNode(learner).state() != null, START_TIMEOUT);
+            client.sendCommand(learner, Requests.createReplaceSubscribers(text), "replacing the subscribers");
+        } catch (CommandException | ConfigException e) {
+            System.err.println("holdfast: " + learner + " may have outdated subscribers, so copy "
+                    + standby.getSubscribersPath() + " to its host: " + e.getMessage());
         }
     }
 

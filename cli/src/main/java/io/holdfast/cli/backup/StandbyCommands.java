@@ -5,6 +5,7 @@ import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.SitePlan;
 import io.holdfast.config.file.StandbyFiles;
+import io.holdfast.config.file.StandbySettings;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.ConfigOption;
 import io.holdfast.control.NodeNames;
@@ -72,7 +73,7 @@ public final class StandbyCommands {
         public void run() {
             ClusterFile venue = configOption.readFile();
             ClusterConfig config = venue.config();
-            ClusterFile standby = StandbyFiles.generateFiles(
+            Path standbyPath = StandbyFiles.generateFiles(
                     venue,
                     new ClusterPlan(
                             matcherCount,
@@ -87,7 +88,10 @@ public final class StandbyCommands {
                             learnerCount,
                             learnerHosts,
                             SitePlan.NONE));
-            System.out.println("Wrote " + standby.path()
+            System.out.println("Wrote " + standbyPath
+                    + (config.fixTls() == null && config.linkTls() == null
+                            ? ""
+                            : ". Add the files that its TLS tables name")
                     + ". Format and start none of its nodes. Prove it with: holdfast promote-standby LEARNER --drill");
         }
     }
@@ -118,6 +122,11 @@ public final class StandbyCommands {
                 description =
                         "Promote the spare matchers without gateways, while the venue trades, and then wipe them.")
         private boolean isDrill;
+
+        @Option(
+                names = "--accept-earlier-copy",
+                description = "Continue an interrupted promotion with its copy, whatever the learner holds now.")
+        private boolean isEarlierCopyAccepted;
 
         @Option(
                 names = "--node-script",
@@ -154,7 +163,7 @@ public final class StandbyCommands {
                 Path directory = StandbyFiles.getDirectory(venue);
                 checkDirectory(directory);
                 try (LocalCluster spare = new LocalCluster(directory)) {
-                    checkConfig(venue.config(), spare.getClusterFile());
+                    StandbySettings.requireVenueSettings(venue.config(), spare.getClusterFile());
                     Promotion promotion = new Promotion(
                             spare.getClusterFile(),
                             spare.getClient(),
@@ -166,8 +175,10 @@ public final class StandbyCommands {
                     Consumer<Path> prepareMatchers = lastReportsPath -> {
                         waitForLearner(venueClient, learner);
                         StandbyFiles.copyDefinitions(venue, spare.getClusterFile());
-                        promotion.copyState(
-                                venue.config(), venueClient, learner, getBackupDirectory(directory), !isDrill);
+                        long logIndex = promotion.copyState(venue.config(), venueClient, learner, !isDrill);
+                        if (!isDrill) {
+                            new CopiedIndexFile(directory).writeIndex(logIndex);
+                        }
                         promotion.startMatchers();
                         promotion.requireEmptyMatchers();
                         promotion.writeLastReports(lastReportsPath);
@@ -175,10 +186,38 @@ public final class StandbyCommands {
                     if (isDrill) {
                         runDrill(promotion, prepareMatchers, directory);
                     } else {
+                        if (FileStatus.isPresent(directory.resolve(UNFINISHED_FILE))) {
+                            requireCurrentCopy(venueClient, learner, directory);
+                            StandbyFiles.copyDefinitions(venue, spare.getClusterFile());
+                        }
                         runPromotion(promotion, prepareMatchers, directory, venue.config());
                     }
                 }
             });
+        }
+
+        /** The venue may have returned, and traded on, since the interrupted promotion has copied its state. */
+        private void requireCurrentCopy(OperatorClient venueClient, NodeId learner, Path directory) {
+            NodeStatus status = waitForReplay(venueClient, learner);
+            long copiedIndex = new CopiedIndexFile(directory).readIndex();
+            if (isEarlierCopyAccepted || (hasReplayed(status) && status.appliedIndex() == copiedIndex)) {
+                return;
+            }
+            String copy = "an interrupted promotion has copied the state"
+                    + (copiedIndex == 0 ? "" : " until entry " + copiedIndex);
+            if (!hasReplayed(status)) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE,
+                        copy + ", which cannot be compared with that of "
+                                + new ClusterStatus(List.of(status)).describeProblems()
+                                + ". If that learner is lost for good, add --accept-earlier-copy");
+            }
+            throw new CommandException(
+                    CommandException.REFUSED,
+                    copy + ", but " + learner + " has entry " + status.appliedIndex()
+                            + "; nothing was changed. For the learner's state, stop the spare matchers, set their data aside, delete "
+                            + directory.resolve(UNFINISHED_FILE)
+                            + " and repeat. For the copy, add --accept-earlier-copy");
         }
 
         private void runPromotion(
@@ -245,12 +284,6 @@ public final class StandbyCommands {
                             .addValue("last_reports_file", lastReportsPath.toString()));
         }
 
-        private Path getBackupDirectory(Path directory) {
-            return dataDirectory == null
-                    ? directory.resolve("promotion-backup")
-                    : dataDirectory.toAbsolutePath().resolveSibling("promotion-backup");
-        }
-
         private void checkDirectory(Path directory) {
             if (!FileStatus.isPresent(directory.resolve(ClusterFile.FILE_NAME))) {
                 throw new IllegalArgumentException(directory + " has no " + ClusterFile.FILE_NAME
@@ -264,25 +297,23 @@ public final class StandbyCommands {
             }
         }
 
-        /** The state names the venue's gateways, and a missing schedule would skip the close. */
-        private static void checkConfig(ClusterConfig venue, ClusterFile standby) {
-            ClusterConfig spare = standby.config();
-            if (spare.clusterId().equals(venue.clusterId())) {
-                throw new IllegalArgumentException(
-                        standby.path() + " has the venue's cluster_id; expected one of its own");
-            }
-            if (spare.gateways().size() != venue.gateways().size()
-                    || !Objects.equals(
-                            spare.matcherSettings().tradingDay(),
-                            venue.matcherSettings().tradingDay())) {
-                throw new IllegalArgumentException(
-                        standby.path()
-                                + " lacks the venue's number of gateways or its [trading_day]; edit it, or remove its directory and repeat 'holdfast init-standby'");
+        /** Returns once the learner has applied all that it holds. A drill needs a current one. */
+        private void waitForLearner(OperatorClient venueClient, NodeId learner) {
+            NodeStatus status = waitForReplay(venueClient, learner);
+            if (isDrill ? status.state() != NodeState.LEARNER : !hasReplayed(status)) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE,
+                        "cannot use the state of " + learner + ": "
+                                + new ClusterStatus(List.of(status)).describeProblems());
             }
         }
 
-        /** Returns once the learner has applied all that it holds. A drill needs a current one, and a promotion a venue without a leader. */
-        private void waitForLearner(OperatorClient venueClient, NodeId learner) {
+        private static boolean hasReplayed(NodeStatus learner) {
+            return learner.appliedIndex() >= Math.max(1, learner.durableIndex());
+        }
+
+        /** Returns the learner's last status. It refuses a promotion while the venue has a leader. */
+        private NodeStatus waitForReplay(OperatorClient venueClient, NodeId learner) {
             NodeStatus status = Polling.pollUntil(
                     () -> venueClient.queryNode(learner),
                     sample -> sample.state() == (isDrill ? NodeState.LEARNER : NodeState.RECOVERING),
@@ -300,15 +331,7 @@ public final class StandbyCommands {
                         sample -> sample.state() == null || sample.appliedIndex() >= sample.durableIndex(),
                         REPLAY_TIMEOUT);
             }
-            boolean isUsable = isDrill
-                    ? status.state() == NodeState.LEARNER
-                    : status.appliedIndex() >= Math.max(1, status.durableIndex());
-            if (!isUsable) {
-                throw new CommandException(
-                        CommandException.UNAVAILABLE,
-                        "cannot use the state of " + learner + ": "
-                                + new ClusterStatus(List.of(status)).describeProblems());
-            }
+            return status;
         }
     }
 }

@@ -40,7 +40,7 @@ public record ClusterFile(Path path, ClusterConfig config, KeyFiles keyFiles, Pa
 
     private static final int MAX_CLUSTER_ID_LENGTH = 64;
     private static final long MAX_SPIN_TIME_US = 1_000_000;
-    private static final List<String> ROOT_KEYS = List.of(
+    static final List<String> ROOT_KEYS = List.of(
             "format_version",
             "cluster_id",
             "credentials_file",

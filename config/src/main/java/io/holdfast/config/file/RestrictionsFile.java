@@ -10,8 +10,10 @@ import java.util.stream.Collectors;
 
 /** The format of definitions.restrictions: one line for each row that a command has halted or disabled in this directory. */
 public record RestrictionsFile(Path path) {
+    static final String FILE_NAME = "definitions.restrictions";
+
     public static RestrictionsFile ofSibling(Path siblingFile) {
-        return new RestrictionsFile(siblingFile.toAbsolutePath().resolveSibling("definitions.restrictions"));
+        return new RestrictionsFile(siblingFile.toAbsolutePath().resolveSibling(FILE_NAME));
     }
 
     /** Returns lines such as {@code instrument ABC}, and none if the file is absent. */

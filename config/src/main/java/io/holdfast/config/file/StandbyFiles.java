@@ -1,8 +1,10 @@
 package io.holdfast.config.file;
 
+import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.FileStatus;
+import io.holdfast.platform.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,27 +25,55 @@ public final class StandbyFiles {
         return venue.path().toAbsolutePath().resolveSibling(DIRECTORY_NAME);
     }
 
-    /** Writes the nodes of {@code plan}, whose gateways must be as many as the venue's, with the venue's settings. */
-    public static ClusterFile generateFiles(ClusterFile venue, ClusterPlan plan) {
+    /** Writes the nodes of {@code plan}, whose gateways must be as many as the venue's, with the venue's settings, and returns the path of cluster.toml. */
+    public static Path generateFiles(ClusterFile venue, ClusterPlan plan) {
         Path configPath = ClusterGenerator.generateCluster(getDirectory(venue), plan);
-        TomlDocument document = new TomlDocument(venue.path());
-        new TomlDocument(configPath)
-                .appendText(ClusterFile.TABLE_NAMES.stream()
+        try {
+            // The TLS tables come last, because reading them needs the files that the operator adds later.
+            copyDefinitions(venue, ClusterFile.readFile(configPath));
+            copySettings(venue, configPath);
+        } catch (RuntimeException e) {
+            // Without this file, the command can be repeated.
+            IoUtil.deleteIfExists(configPath.toFile());
+            throw e;
+        }
+        return configPath;
+    }
+
+    private static void copySettings(ClusterFile venue, Path configPath) {
+        TomlDocument source = new TomlDocument(venue.path());
+        TomlDocument target = new TomlDocument(configPath);
+        if (!venue.config().metricsBindHost().equals(ClusterConfig.LOOPBACK_HOST)) {
+            target = target.setLiteral(
+                    target.getRootTable(ClusterFile.ROOT_KEYS, ClusterFile.TABLE_NAMES),
+                    "metrics_bind_host",
+                    '"' + venue.config().metricsBindHost() + '"',
+                    "cluster_id");
+        }
+        target.appendText(ClusterFile.TABLE_NAMES.stream()
                         .filter(name -> !NODE_TABLE_NAMES.contains(name))
-                        .map(document::formatTable)
+                        .map(source::formatTable)
                         .collect(Collectors.joining()))
                 .writeFile();
-        ClusterFile standby = ClusterFile.readFile(configPath);
-        copyDefinitions(venue, standby);
-        return standby;
     }
 
     /** Replaces the standby's CSV files by the venue's. Each broker keeps the IDs of its gateways, and gets their spare addresses. */
     public static void copyDefinitions(ClusterFile venue, ClusterFile standby) {
         copyFile(venue.sessionsPath(), standby.sessionsPath());
         copyFile(venue.instrumentsPath(), standby.instrumentsPath());
-        for (String name : List.of(FirmsFile.FILE_NAME, CalendarFile.FILE_NAME, SubscribersFile.FILE_NAME)) {
+        for (String name : List.of(
+                FirmsFile.FILE_NAME,
+                CalendarFile.FILE_NAME,
+                SubscribersFile.FILE_NAME,
+                RestrictionsFile.FILE_NAME,
+                RevisionFile.FILE_NAME)) {
             copyFile(venue.path().resolveSibling(name), standby.path().resolveSibling(name));
+        }
+        List<NodeId> retiredGateways = standby.config().listNodes(NodeId.Kind.GATEWAY).stream()
+                .filter(node -> venue.config().gateways().get(node.index()).isRetired())
+                .toList();
+        if (!retiredGateways.isEmpty()) {
+            standby.retireNodes(retiredGateways, /* generation= */ 0, () -> {});
         }
         if (!standby.config().learners().isEmpty()
                 && FileStatus.isPresent(venue.path().resolveSibling(FeedsFile.FILE_NAME))) {

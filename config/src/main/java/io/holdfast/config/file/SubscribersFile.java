@@ -6,6 +6,8 @@ import io.holdfast.config.LearnerConfig;
 import io.holdfast.config.PasswordHash;
 import io.holdfast.config.Secret;
 import io.holdfast.platform.FileStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -17,6 +19,9 @@ import java.util.regex.Pattern;
 /** The format of subscribers.csv, which the learners read. */
 public final class SubscribersFile {
     public static final String FILE_NAME = "subscribers.csv";
+
+    /** In a learner's data directory: the content that a promotion has sent. */
+    public static final String PROMOTED_FILE_NAME = "promoted-subscribers.csv";
 
     /** The subscriber that a new cluster has. */
     static final String FIRST_USERNAME = "FEED01";
@@ -39,6 +44,32 @@ public final class SubscribersFile {
             }
         }
         return new FeedSubscribers(hashes);
+    }
+
+    /** Returns the content of a valid file, or that of one without rows if it is absent. */
+    public static String readText(Path file) {
+        return readSubscribers(file).equals(FeedSubscribers.NONE)
+                ? "username,password_hash\n"
+                : TextFiles.readText(file);
+    }
+
+    /** Reads the later one of {@code file} and the one that a promotion has left in {@code dataDirectory}, which then ends. */
+    public static FeedSubscribers readLatestSubscribers(Path file, Path dataDirectory) {
+        Path promotedFile = dataDirectory.resolve(PROMOTED_FILE_NAME);
+        if (!FileStatus.isPresent(promotedFile)) {
+            return readSubscribers(file);
+        }
+        try {
+            if (!FileStatus.isPresent(file)
+                    || Files.getLastModifiedTime(file).compareTo(Files.getLastModifiedTime(promotedFile)) <= 0) {
+                return readSubscribers(promotedFile);
+            }
+            FeedSubscribers subscribers = readSubscribers(file);
+            Files.delete(promotedFile);
+            return subscribers;
+        } catch (IOException e) {
+            throw new ConfigException(promotedFile, e);
+        }
     }
 
     /** Gives {@code username} a new password, and writes that subscriber's feeds.csv to {@code feedsFile}. */

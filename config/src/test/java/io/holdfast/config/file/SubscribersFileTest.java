@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,23 @@ class SubscribersFileTest {
         ClusterGenerator.generateCluster(directory, new ClusterPlan(3, 1, 2, 1, 1, 9000).withLearnerCount(2));
         subscribersFile = directory.resolve(SubscribersFile.FILE_NAME);
         feedsFile = directory.resolve(FeedsFile.FILE_NAME);
+    }
+
+    @Test
+    void theSubscribersOfAPromotionApplyUntilTheFileIsNewer(@TempDir Path dataDirectory) throws IOException {
+        Path promotedFile = dataDirectory.resolve(SubscribersFile.PROMOTED_FILE_NAME);
+        Files.writeString(promotedFile, SubscribersFile.readText(directory.resolve("absent.csv")));
+        Files.setLastModifiedTime(subscribersFile, FileTime.fromMillis(1000));
+        Files.setLastModifiedTime(promotedFile, FileTime.fromMillis(2000));
+        assertThat(SubscribersFile.readLatestSubscribers(subscribersFile, dataDirectory))
+                .isEqualTo(FeedSubscribers.NONE);
+
+        Files.setLastModifiedTime(subscribersFile, FileTime.fromMillis(3000));
+
+        assertThat(SubscribersFile.readLatestSubscribers(subscribersFile, dataDirectory)
+                        .hasSubscriber(SubscribersFile.FIRST_USERNAME))
+                .isTrue();
+        assertThat(promotedFile).doesNotExist();
     }
 
     @Test

@@ -36,6 +36,7 @@ import io.holdfast.protocol.sbe.RaiseGenerationsEncoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysEncoder;
+import io.holdfast.protocol.sbe.ReplaceSubscribersEncoder;
 import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SetFirmBlockedEncoder;
 import io.holdfast.protocol.sbe.SetGatewayMembershipEncoder;
@@ -45,6 +46,7 @@ import io.holdfast.protocol.sbe.StageDefinitionsEncoder;
 import io.holdfast.protocol.sbe.StartBackupEncoder;
 import io.holdfast.protocol.sbe.TakeSnapshotEncoder;
 import io.holdfast.protocol.sbe.TransferLeadershipEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.function.ToIntBiFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -348,6 +350,15 @@ public final class Requests {
                 .position(position)
                 .startsRepair(Messages.toFlag(startsRepair))
                 .path(path)
+                .limit());
+    }
+
+    public static NodeRequest createReplaceSubscribers(String csvText) {
+        byte[] content = csvText.getBytes(StandardCharsets.UTF_8);
+        return commandId -> encodeMessage((buffer, header) -> new ReplaceSubscribersEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .putContent(content, 0, content.length)
                 .limit());
     }
 

@@ -22,6 +22,7 @@ import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
+import io.holdfast.protocol.sbe.ReplaceSubscribersDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
 import io.holdfast.protocol.sbe.StartBackupDecoder;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,7 @@ public final class LearnerOperatorService implements LinkHandler {
     private final MessageChecker checker = new MessageChecker()
             .allowMessage(QueryNodeDecoder.class)
             .allowMessage(SetMatcherAddressDecoder.class)
+            .allowMessage(ReplaceSubscribersDecoder.class)
             .allowMessage(StartBackupDecoder.class)
             .allowMessage(ReadBackupDecoder.class)
             .allowMessage(ConfirmBackupDamageDecoder.class)
@@ -41,6 +43,7 @@ public final class LearnerOperatorService implements LinkHandler {
             .allowMessage(ReadArchiveBlockDecoder.class);
     private final BackupRequests backupRequests;
     private final ArchiveRequests archiveRequests;
+    private final SubscriberRequests subscriberRequests;
     private final Engine engine;
     private final LearnerLog log;
     private final LinkTransport transport;
@@ -67,6 +70,7 @@ public final class LearnerOperatorService implements LinkHandler {
         backupRequests = new BackupRequests(
                 environment, engine, replica, (minIndex, onLeased) -> onLeased.accept(log.leaseSnapshot(minIndex)));
         archiveRequests = new ArchiveRequests(archive);
+        subscriberRequests = new SubscriberRequests(environment);
     }
 
     @Override
@@ -90,6 +94,7 @@ public final class LearnerOperatorService implements LinkHandler {
             case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
                 return archiveRequests.readBlock(link, buffer, offset);
             }
+            case ReplaceSubscribersDecoder.TEMPLATE_ID -> subscriberRequests.replaceSubscribers(link, buffer, offset);
             default -> setMatcherAddress(link, buffer, offset);
         }
         return true;

@@ -26,8 +26,11 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,6 +86,10 @@ class StandbyTest {
             assertThat(promoteLearner("--drill").assertExitCode(0)).contains("The venue is unchanged");
             assertThat(standbyDirectory.resolve("matcher-0")).doesNotExist();
             promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED);
+            Path unfinishedFile = Files.createFile(standbyDirectory.resolve("last-reports.csv.unfinished"));
+            Files.writeString(standbyDirectory.resolve("promotion.index"), "1");
+            assertThat(promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED))
+                    .contains("has a leader");
 
             ReceivedMessage lastReport =
                     broker.expectResponse(formatBuy("KEPT", SYMBOL, 10, "5") + GOOD_TILL_CANCEL, "150=0");
@@ -102,7 +109,14 @@ class StandbyTest {
                     "the learner's start",
                     () -> nodes.getClient().queryNode(LEARNER).state() != null);
 
+            assertThat(promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED))
+                    .contains("has copied the state until entry 1, but learner-0 has entry");
+            Files.delete(unfinishedFile);
+
             promoteLearner("--accept-data-loss").assertExitCode(0);
+
+            assertThat(standbyDirectory.resolve("learner-0/promoted-subscribers.csv"))
+                    .hasSameTextualContentAs(nodes.getClusterFile().getSubscribersPath());
 
             assertThat(Files.readAllLines(standbyDirectory.resolve("last-reports.csv")))
                     .filteredOn(line -> line.contains('"' + broker.getSession().senderCompId() + '"'))
@@ -125,6 +139,39 @@ class StandbyTest {
             }
             promoteLearner("--drill").assertExitCode(CommandException.REFUSED);
         }
+    }
+
+    @Test
+    void promotesLearnerWithDamagedOldDayInsideItsDataDirectory() throws IOException {
+        runInProcess(cluster, "init-standby", "--matchers=1", "--learners=0", "--base-port=" + sparePorts.getBasePort())
+                .assertExitCode(0);
+        try (FixClient broker = cluster.logOnNewSession(0)) {
+            broker.expectResponse(formatBuy("CLOSED", SYMBOL, 10, "4"), "150=0");
+            broker.logOut();
+        }
+        waitUntil("a reclaimed day", () -> {
+            runInProcess(cluster, "close-day").assertExitCode(0);
+            return new ClusterArchive(nodes.getClient()).listDays().getFirst().reclaimedSet() != 0;
+        });
+        long commitIndex = nodes.getClient().queryLeader().commitIndex();
+        ClusterArchive archive = new ClusterArchive(nodes.getClient(), LEARNER);
+        waitUntil(
+                "the learner's copy",
+                () -> nodes.getClient().queryNode(LEARNER).appliedIndex() >= commitIndex
+                        && !archive.listDaysOf(LEARNER).getFirst().holders().isEmpty());
+        String dayPath = archive.listDaysOf(LEARNER).getFirst().file().getPath();
+        nodes.killNode(NodeId.ofMatcher(0));
+        nodes.killNode(NodeId.ofGateway(0));
+        try (FileChannel file =
+                FileChannel.open(nodes.getDataDirectory(LEARNER).resolve(dayPath), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, -1), /* position= */ 40);
+        }
+        Path siblingFile = Files.writeString(standbyDirectory.resolve("promotion-backup"), "not the promotion's");
+
+        promoteLearner("--accept-data-loss").assertExitCode(0);
+
+        assertThat(siblingFile).exists();
+        assertThat(standbyDirectory.resolve("matcher-0/promotion-backup")).doesNotExist();
     }
 
     @Test
