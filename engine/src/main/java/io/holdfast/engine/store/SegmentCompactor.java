@@ -3,10 +3,9 @@ package io.holdfast.engine.store;
 import io.holdfast.platform.Disk;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.platform.Worker;
+import java.util.Collection;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +21,9 @@ public final class SegmentCompactor {
     private final Worker worker;
     private final StoreConfig config;
     private final ReportStore store;
-    private final RetainedRecords records;
+    private final RetainedLocators retainedLocators;
     private final long logIndex;
     private final long pass;
-    private final NavigableMap<Long, LongArrayList> locatorsBySegment = new TreeMap<>();
     private final PurgedSegments purgedSegments;
     private Runnable onDone = () -> {};
     private boolean isScanning;
@@ -45,8 +43,13 @@ public final class SegmentCompactor {
         this.worker = worker;
         this.config = config;
         this.store = store;
-        this.records =
-                scanFactory.createScan(new PositionRange(0, store.getSegments().getReclaimPosition()));
+        SegmentTable segments = store.getSegments();
+        this.retainedLocators = new RetainedLocators(
+                scanFactory,
+                config.segmentSize(),
+                segments.streamLiveSegments()
+                        .takeWhile(index -> index < segments.getSweptSegmentCount())
+                        .toArray());
         this.purgedSegments = new PurgedSegments(disk, config, store);
         this.logIndex = logIndex;
         this.pass = store.getSegments().getFinishedPass();
@@ -80,25 +83,18 @@ public final class SegmentCompactor {
         if (store.getSegments().getStartedPass() != pass || store.getCompactedPass() == pass) {
             isScanning = false;
             isPurging = true;
-        } else if (records.scanLocators(this::addLocator)) {
+        } else if (!retainedLocators.hasNextWindow() || retainedLocators.scanWindow()) {
             isScanning = false;
             compactNextSegment();
         }
         return 1;
     }
 
-    private void addLocator(long locator) {
-        long segmentIndex = Locator.getPosition(locator) / config.segmentSize();
-        if (segmentIndex < store.getSegments().getSweptSegmentCount()) {
-            locatorsBySegment
-                    .computeIfAbsent(segmentIndex, _ -> new LongArrayList())
-                    .addLong(locator);
-        }
-    }
-
     private void compactNextSegment() {
-        Map.Entry<Long, LongArrayList> entry = locatorsBySegment.pollFirstEntry();
-        if (entry == null) {
+        Map.Entry<Long, LongHashSet> entry = retainedLocators.pollSegment();
+        if (entry == null && retainedLocators.hasNextWindow()) {
+            isScanning = true;
+        } else if (entry == null) {
             if (!hasSkippedSegment) {
                 store.setCompactedPass(pass);
             }
@@ -138,7 +134,7 @@ public final class SegmentCompactor {
 
     private final class RewriteTask implements Worker.Task {
         private final long segmentIndex;
-        private final LongArrayList locators;
+        private final Collection<Long> locators;
         private final @Nullable FileExtent source;
         private final long purgedBytes;
         private final Runnable onRewritten;
@@ -146,7 +142,7 @@ public final class SegmentCompactor {
         private final MessageBatch batch = new MessageBatch(disk, config.segmentSize(), MESSAGES_PER_READ);
 
         /** {@code purgedBytes} is 0 for a reclaimed segment. */
-        RewriteTask(long segmentIndex, LongArrayList locators, long purgedBytes, Runnable onRewritten) {
+        RewriteTask(long segmentIndex, Collection<Long> locators, long purgedBytes, Runnable onRewritten) {
             this.purgedBytes = purgedBytes;
             this.onRewritten = onRewritten;
             this.segmentIndex = segmentIndex;
@@ -156,7 +152,8 @@ public final class SegmentCompactor {
 
         @Override
         public void run() {
-            long[] sortedLocators = locators.longStream().sorted().distinct().toArray();
+            long[] sortedLocators =
+                    locators.stream().mapToLong(Long::longValue).sorted().toArray();
             boolean isCompressed = purgedBytes > 0 && purgedSegments.compressesFiles;
             FileExtent file = new FileExtent(
                     SegmentFormat.getCompactedPath(logIndex, segmentIndex, isCompressed),

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,9 @@ final class SliceRepair {
     private final PositionRange denseRange;
 
     private final @Nullable RetainedRecords references;
-    private final LongArrayList scannedLocators = new LongArrayList();
+    /** Each drop copy refers to a report once more. */
+    private final LongHashSet scannedLocators = new LongHashSet();
+
     private final long[] purgedLocators;
     private final Predicate<String> isUsableFile;
 
@@ -85,7 +87,7 @@ final class SliceRepair {
             tailPosition += tailStepSize;
             return false;
         }
-        return references == null || references.scanLocators(scannedLocators::addLong);
+        return references == null || references.scanLocators(scannedLocators::add);
     }
 
     /** Runs on the scanner's worker. */
@@ -95,13 +97,14 @@ final class SliceRepair {
             tailPieces.forEach((position, bytes) -> RecordSource.scanBytes(new UnsafeBuffer(bytes), position, records));
             tailPieces.clear();
         } else if (scanner.isUncompacted(replacement.path())) {
-            missingLocators = scannedLocators.longStream().sorted().toArray();
+            missingLocators =
+                    scannedLocators.stream().mapToLong(Long::longValue).sorted().toArray();
             scanner.readRecords(replacement.path(), range, this::addRecordIfNeeded);
         } else {
             scanner.readRecords(replacement.path(), range, records);
         }
-        missingLocators = scannedLocators
-                .longStream()
+        missingLocators = scannedLocators.stream()
+                .mapToLong(Long::longValue)
                 .filter(locator -> !records.hasRecord(locator))
                 .sorted()
                 .toArray();
