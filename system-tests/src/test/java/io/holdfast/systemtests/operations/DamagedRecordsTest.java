@@ -98,7 +98,11 @@ class DamagedRecordsTest {
                 () -> Files.notExists(
                         cluster.getNodes().getDataDirectory(MATCHER).resolve(file.getPath())));
         assertThatThrownBy(() -> archive.readSurvivingBlocks(
-                        file, cluster.getNodes().getConfig().getMembership(), _ -> {}, _ -> {}))
+                        file,
+                        cluster.getNodes().getConfig().getMembership(),
+                        /* isClusterLost= */ false,
+                        _ -> {},
+                        _ -> {}))
                 .hasMessageContaining("'archive move' has removed");
     }
 
