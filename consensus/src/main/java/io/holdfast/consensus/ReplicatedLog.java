@@ -109,6 +109,11 @@ public interface ReplicatedLog extends Agent, LinkHandler {
     /** Sets who learns of each handover that this replica starts, and of each election that it wins. */
     default void setLeaderChangeListener(Consumer<LeaderChange> listener) {}
 
+    /** Returns the last entry that a quorum has applied, as far as this leader knows. Only reachable members that serve count. */
+    default long getQuorumAppliedIndex() {
+        return getAppliedIndex();
+    }
+
     /** Returns the set of the members that follow this leader, have caught up and can write, itself included, or 0. */
     default int getHealthySet() {
         return 0;

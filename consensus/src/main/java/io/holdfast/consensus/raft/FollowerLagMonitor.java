@@ -6,6 +6,7 @@ import io.holdfast.platform.Membership;
 final class FollowerLagMonitor {
     private final Replica replica;
     private final ReplicationStream[] streams;
+    private final long[] appliedIndexes;
     private long waitStartNs;
     private long catchUpWaitNs;
     private long sampleNs;
@@ -17,6 +18,7 @@ final class FollowerLagMonitor {
     FollowerLagMonitor(Replica replica, ReplicationStream[] streams) {
         this.replica = replica;
         this.streams = streams;
+        appliedIndexes = new long[replica.membership.memberCount()];
     }
 
     /** The age of the earlier entries is unknown, so a healthy follower needs all of them. */
@@ -52,6 +54,18 @@ final class FollowerLagMonitor {
     /** Returns for how long every quorum has included a follower that is catching up, or 0. */
     long getCatchUpWaitNs() {
         return catchUpWaitNs;
+    }
+
+    /** A member that is absent or recovering counts like the slowest of the others, so it neither limits the load nor hides a lag. */
+    long getQuorumAppliedIndex(long ownIndex, long nowNs) {
+        long minIndex = ownIndex;
+        for (Peer peer : replica.peers) {
+            boolean isServing = peer.isReachable(nowNs) && !peer.isRecovering;
+            appliedIndexes[peer.index] = isServing ? peer.appliedIndex : 0;
+            minIndex = isServing ? Math.min(minIndex, peer.appliedIndex) : minIndex;
+        }
+        appliedIndexes[replica.config.selfIndex()] = ownIndex;
+        return Math.max(minIndex, replica.membership.getQuorumValue(appliedIndexes));
     }
 
     /** Returns the members that could form a quorum, and lead it, without a catch-up. */

@@ -208,6 +208,10 @@ final class Leader implements LeadershipOutput {
         }
     }
 
+    long getQuorumAppliedIndex(long nowNs) {
+        return lagMonitor.getQuorumAppliedIndex(applier.getAppliedIndex(), nowNs);
+    }
+
     int getHealthySet(long nowNs) {
         return lagMonitor.getHealthySet(nowNs);
     }

@@ -284,6 +284,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getQuorumAppliedIndex() {
+        return leader.getQuorumAppliedIndex(clock.getNanoTime());
+    }
+
+    @Override
     public int getHealthySet() {
         return role == Role.LEADER ? leader.getHealthySet(clock.getNanoTime()) : 0;
     }

@@ -129,7 +129,7 @@ public final class ConsensusAgent implements Agent {
             log.setUtilizationPercent(recentUtilization.getPercent());
             engine.publishStatus(LogStatus.sampleLog(
                     log,
-                    proposer.extendBacklogNs(applyBacklog.getBacklogNs(nowNs)),
+                    proposer.extendBacklogNs(applyBacklog.getBacklogNs(nowNs), nowNs),
                     100 - meanUtilization.getPercent(),
                     stallDetector.getStallReason(),
                     nowNs));

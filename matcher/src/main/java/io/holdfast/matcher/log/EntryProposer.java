@@ -45,6 +45,7 @@ final class EntryProposer implements EngineProxy.Listener {
     private final BatchInterval entryInterval =
             new BatchInterval(ENTRIES_PER_COMMIT, MIN_ENTRY_INTERVAL_NS, MAX_ENTRY_INTERVAL_NS, SMOOTHED_COMMIT_COUNT);
     private final ReplicatedLog log;
+    private final QuorumLagThrottle throttle;
     private final ClockStepDetector clockSteps;
     private final int maxEntryLength;
     private final LongLongConsumer onEngineEntryProposed;
@@ -69,6 +70,7 @@ final class EntryProposer implements EngineProxy.Listener {
     private long previousFlowWindowBytes;
     private boolean wasRefused;
     private long nextEntryNs = Long.MIN_VALUE;
+    private long pauseEndNs = Long.MIN_VALUE;
 
     EntryProposer(
             ReplicatedLog log,
@@ -78,6 +80,7 @@ final class EntryProposer implements EngineProxy.Listener {
             IntConsumer onBytesReleased,
             Metrics metrics) {
         this.log = log;
+        throttle = new QuorumLagThrottle(maxEntryLength);
         this.clockSteps = clockSteps;
         this.maxEntryLength = maxEntryLength;
         this.onEngineEntryProposed = onEngineEntryProposed;
@@ -95,6 +98,7 @@ final class EntryProposer implements EngineProxy.Listener {
             unappliedLengths.clear();
             proposalTimesNs.clear();
             unappliedBytes = 0;
+            throttle.clearEntries();
         }
         role = newRole;
     }
@@ -122,6 +126,9 @@ final class EntryProposer implements EngineProxy.Listener {
     int proposeEntries(boolean isVersionServed, int activeVersion, long nowNs) {
         advanceFlowWindow(nowNs);
         removeAppliedEntries(nowNs);
+        if (role == Role.LEADER) {
+            throttle.updateQuorumIndex(log.getQuorumAppliedIndex(), nowNs);
+        }
         int entryCount = 0;
         clockSteps.pollClocks(nowNs);
         // The step must precede every command whose timestamp includes it.
@@ -143,6 +150,7 @@ final class EntryProposer implements EngineProxy.Listener {
             int length = measureEntry();
             if (proposeEntry(commands.getBuffer(), commands.getHeadOffset(), length, nowNs)) {
                 releaseCommands(length);
+                pauseEndNs = nowNs + throttle.computePauseNs(length, nowNs);
                 entryCount++;
             }
         }
@@ -151,14 +159,14 @@ final class EntryProposer implements EngineProxy.Listener {
 
     /** Returns when commands that wait only for the end of the interval become due. */
     long getWakeUpNs(long nowNs) {
-        return commands.isEmpty() || nowNs >= nextEntryNs ? Long.MAX_VALUE : nextEntryNs;
+        long dueNs = nowNs < pauseEndNs ? pauseEndNs : nextEntryNs;
+        return commands.isEmpty() || nowNs >= dueNs ? Long.MAX_VALUE : dueNs;
     }
 
-    /** Extends {@code committedBacklogNs}, the apply backlog of the log, by the commands that wait here because of it. */
-    long extendBacklogNs(long committedBacklogNs) {
-        return isEngineBehind()
-                ? committedBacklogNs + committedBacklogNs * commands.getByteCount() / unappliedBytes
-                : committedBacklogNs;
+    /** Extends {@code committedBacklogNs}, the apply backlog of the log, by the commands that wait here for it or for the quorum. */
+    long extendBacklogNs(long committedBacklogNs, long nowNs) {
+        long engineWaitNs = isEngineBehind() ? committedBacklogNs * commands.getByteCount() / unappliedBytes : 0;
+        return committedBacklogNs + Math.max(engineWaitNs, throttle.computeDelayNs(commands.getByteCount(), nowNs));
     }
 
     private boolean canLogClockStep(int activeVersion) {
@@ -166,9 +174,10 @@ final class EntryProposer implements EngineProxy.Listener {
     }
 
     private boolean isEntryDue(long nowNs) {
-        return nowNs >= nextEntryNs
-                || commands.getByteCount() >= maxEntryLength / 2
-                || log.getCommitIndex() == log.getLastIndex();
+        return nowNs >= pauseEndNs
+                && (nowNs >= nextEntryNs
+                        || commands.getByteCount() >= maxEntryLength / 2
+                        || log.getCommitIndex() == log.getLastIndex());
     }
 
     private boolean isEngineBehind() {
@@ -228,9 +237,10 @@ final class EntryProposer implements EngineProxy.Listener {
 
     private void removeAppliedEntries(long nowNs) {
         while (!unappliedIndexes.isEmpty() && unappliedIndexes.peekLong() <= log.getAppliedIndex()) {
-            unappliedIndexes.pollLong();
-            unappliedBytes -= unappliedLengths.pollLong();
+            long length = unappliedLengths.pollLong();
+            unappliedBytes -= length;
             long latencyNs = nowNs - proposalTimesNs.pollLong();
+            throttle.onEntryApplied(unappliedIndexes.pollLong(), length, latencyNs, nowNs);
             commitLatency.recordDuration(latencyNs);
             entryInterval.onCommit(latencyNs);
         }

@@ -52,6 +52,35 @@ class EntryProposerTest {
     }
 
     @Test
+    void keepsTheLagOfSlowerFollowersShortAndLeavesThemMostOfTheirRate() {
+        proposer.onRoleChanged(Role.LEADER);
+        log.quorumAppliedIndex = 0;
+        long maxLagEntryCount = 0;
+
+        // One entry arrives in each millisecond. The followers apply half as many, and say so every 50 ms.
+        for (int timeMs = 1; timeMs <= 10_000; timeMs++) {
+            proposeFlow(1, 1_000_000);
+            if (timeMs % 50 == 0) {
+                log.quorumAppliedIndex = Math.min(log.quorumAppliedIndex + 25, log.appliedIndex);
+                maxLagEntryCount = Math.max(maxLagEntryCount, log.appliedIndex - log.quorumAppliedIndex);
+            }
+        }
+
+        assertThat(maxLagEntryCount).as("what the followers apply in 0.7 s").isLessThan(350);
+        assertThat(log.entryLengths).hasSizeGreaterThan(4500);
+    }
+
+    @Test
+    void doesNotWaitForFollowersWhoseEnginesHang() {
+        proposer.onRoleChanged(Role.LEADER);
+        log.quorumAppliedIndex = 0;
+
+        proposeFlow(2000, 1_000_000);
+
+        assertThat(log.entryLengths).hasSize(2000);
+    }
+
+    @Test
     void compressesTheEntriesBehindABacklog() {
         proposer.onRoleChanged(Role.LEADER);
         addCommands(200);

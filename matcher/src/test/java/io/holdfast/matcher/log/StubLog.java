@@ -12,6 +12,7 @@ final class StubLog {
     long term;
     long commitIndex;
     long appliedIndex;
+    long quorumAppliedIndex = Long.MAX_VALUE;
     long writeAgeNs;
     int leaderIndex;
 
@@ -25,6 +26,7 @@ final class StubLog {
                     case "getTerm" -> term;
                     case "getCommitIndex" -> commitIndex;
                     case "getAppliedIndex" -> appliedIndex;
+                    case "getQuorumAppliedIndex" -> Math.min(quorumAppliedIndex, appliedIndex);
                     case "getWriteAgeNs" -> writeAgeNs;
                     case "getLeaderIndex" -> leaderIndex;
                     default -> throw new UnsupportedOperationException(method.getName());

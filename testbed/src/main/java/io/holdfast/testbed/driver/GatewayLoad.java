@@ -177,6 +177,11 @@ final class GatewayLoad {
         }
     }
 
+    /** Another driver is overloaded. Alone, this one would catch up and then measure only its own share of the rate. */
+    void endArrivals() {
+        isOverloaded |= hasArrivals();
+    }
+
     private boolean hasArrivals() {
         return !isOverloaded && arrivals.getNextArrivalNs() < endNs;
     }

@@ -70,7 +70,10 @@ public final class MatcherLoad implements AutoCloseable {
 
     /** {@code probeShare} of the requests are status requests and duplicates of the orders that were sampled. */
     public PhaseResult runPhase(double rate, Duration duration, double probeShare) {
-        return callDrivers(load -> load.startPhase(rate, duration, probeShare), duration.plus(ANSWER_TIMEOUT)).stream()
+        return callDrivers(
+                        load -> load.startPhase(rate, duration, probeShare).thenApply(this::shareOverload),
+                        duration.plus(ANSWER_TIMEOUT))
+                .stream()
                 .reduce(PhaseResult::mergeWith)
                 .orElseThrow();
     }
@@ -113,6 +116,13 @@ public final class MatcherLoad implements AutoCloseable {
     public void close() {
         drivers.forEach(driver -> driver.loop().stop());
         threads.close();
+    }
+
+    private PhaseResult shareOverload(PhaseResult result) {
+        if (result.isOverloaded()) {
+            drivers.forEach(driver -> driver.loop().execute(driver.load()::endArrivals));
+        }
+        return result;
     }
 
     private void updateSamples(Consumer<SampledOrders> update) {
