@@ -381,6 +381,13 @@
     <field name="sessionEpoch" id="2" type="int32" description="The record is ignored after a later Logon of the session"/>
   </sbe:message>
 
+  <!-- The broker has rejected a message for its SendingTime, so the next Logon repeats the unconfirmed messages. -->
+  <sbe:message name="RepeatMessages" id="18" sinceVersion="6">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="sessionEpoch" id="2" type="int32" description="The record is ignored after a later Logon of the session"/>
+    <field name="firstSeqNum" id="3" type="int64" description="The broker has handled the messages below it"/>
+  </sbe:message>
+
   <!-- Replaces an abandoned request under the same number. -->
   <sbe:message name="NoOperation" id="5">
   </sbe:message>
@@ -865,6 +872,8 @@
     <field name="repeatedEndSeqNum" id="74" type="int64" sinceVersion="5" description="Where their new numbers begin, or 0"/>
     <field name="refusalIndex" id="75" type="int64" sinceVersion="5"
            description="A replica that has applied this entry has every ClOrdID of the session that has no report"/>
+    <field name="firstUnconfirmedSeqNum" id="76" type="int64" sinceVersion="6"
+           description="Of the stored messages below replySeqNum, or replySeqNum if the broker has confirmed all"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>

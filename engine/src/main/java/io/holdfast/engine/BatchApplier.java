@@ -24,6 +24,7 @@ import io.holdfast.protocol.sbe.NoOperationDecoder;
 import io.holdfast.protocol.sbe.OrderRateStateDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RepeatMessagesDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
@@ -159,6 +160,9 @@ final class BatchApplier {
             }
             case SuspendSessionDecoder.TEMPLATE_ID ->
                 suspendSession(new SuspendSessionDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RepeatMessagesDecoder.TEMPLATE_ID ->
+                state.numbering.scheduleRepeat(
+                        clientId, new RepeatMessagesDecoder().wrapAndApplyHeader(buffer, offset, header));
             case JournalMarkDecoder.TEMPLATE_ID ->
                 applyMark(
                         clientId,

@@ -39,6 +39,7 @@ import io.holdfast.protocol.sbe.RecordDataLossDecoder;
 import io.holdfast.protocol.sbe.RefuseStatusJobsDecoder;
 import io.holdfast.protocol.sbe.RegisterClientDecoder;
 import io.holdfast.protocol.sbe.RemoveArchivedDaysDecoder;
+import io.holdfast.protocol.sbe.RepeatMessagesDecoder;
 import io.holdfast.protocol.sbe.RequestBatchDecoder;
 import io.holdfast.protocol.sbe.ResolveLogonDecoder;
 import io.holdfast.protocol.sbe.ResumeTradingDecoder;
@@ -87,6 +88,7 @@ public final class MessageValidator {
                 OrderRateStateDecoder.class,
                 InboundTimeDecoder.class,
                 SuspendSessionDecoder.class,
+                RepeatMessagesDecoder.class,
                 NoOperationDecoder.class,
                 FailoverDelayDecoder.class,
                 CommitDelayDecoder.class,

@@ -60,7 +60,7 @@ class EndOfDayTest {
         absent.logOn(PRIMARY);
         busy.logOn(PRIMARY);
         absent.sendBusinessReject(2, 0);
-        absent.sendRecord(record -> record.deliveredSeqNum(2));
+        absent.sendRecord(record -> record.deliveredSeqNum(2).confirmedSeqNum(2));
         executeTrades(absent, 2);
         absent.close(8, 6);
         executeTrades(busy, 1000);
@@ -98,7 +98,7 @@ class EndOfDayTest {
             absent.sendBusinessReject(seqNum, 0);
             executeTrades(busy, 5);
         }
-        absent.sendRecord(record -> record.deliveredSeqNum(51));
+        absent.sendRecord(record -> record.deliveredSeqNum(51).confirmedSeqNum(51));
         busy.sendWatermark(4000, 4000);
         closeDay();
         closeDay();
@@ -107,7 +107,7 @@ class EndOfDayTest {
         assertThat(countSegmentBytes()).isLessThan(3 * SEGMENT_SIZE);
         assertThat(absent.resendAll()).hasSize(150).startsWith("52=local");
 
-        absent.sendRecord(record -> record.deliveredSeqNum(201));
+        absent.sendRecord(record -> record.deliveredSeqNum(201).confirmedSeqNum(201));
         closeDay();
         fixture.takeSnapshot();
         assertThat(listSegments()).hasSize(1);
@@ -141,7 +141,7 @@ class EndOfDayTest {
         TestSession session = fixture.addSession("F");
         session.logOn(PRIMARY);
         session.sendBusinessReject(2, 0);
-        session.sendRecord(record -> record.deliveredSeqNum(2));
+        session.sendRecord(record -> record.deliveredSeqNum(2).confirmedSeqNum(2));
         session.logOn(PRIMARY, true);
         session.sendBusinessReject(2, 0);
         closeDay();

@@ -14,6 +14,7 @@ import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.RequestType;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -83,7 +84,11 @@ class ReportIndexTest {
         assertThat(confirming.fixture.engine.getReports().getFirstReportIndex(0))
                 .isEqualTo(3031);
         assertThat(countSavedBytes()).isGreaterThan(7 * 5000);
-        assertSameMessages(2 * 3030);
+        List<String> unconfirmedMessages = silent.session.resendAll();
+        assertThat(unconfirmedMessages).hasSize(3 * 3030);
+        assertThat(confirming.session.resendAll()).isEqualTo(unconfirmedMessages.subList(3030, 3 * 3030));
+        assertThat(silent.session.readStoredReports())
+                .endsWith(confirming.session.readStoredReports().toArray(ByteBuffer[]::new));
     }
 
     @Test

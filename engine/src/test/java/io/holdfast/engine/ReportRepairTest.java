@@ -238,6 +238,16 @@ class ReportRepairTest {
         assertThat(flooder.resendAll()).containsExactly("2=1", "603=602", "1204=1203", "1805=1804", "2405=2404");
     }
 
+    @Test
+    void purgeSparesTheReportsThatAreWrittenButUnconfirmed() {
+        Member member = new Member(ClusterVersion.V6);
+        TestSession flooder = member.addFlood(/* confirmedIndex= */ 1804);
+
+        member.purgeFlood(flooder);
+
+        assertThat(flooder.resendAll()).hasSize(4 + 600).contains("1806=1805");
+    }
+
     @ParameterizedTest
     @MethodSource("getSeeds")
     void repairsAndArchivesPurgedSegmentsLikeAPeerThatHasNotCompactedThem(long seed) {
@@ -480,6 +490,10 @@ class ReportRepairTest {
 
         /** Each round has an order, and 600 status answers and refusals. The last of these is not delivered. */
         TestSession addFlood() {
+            return addFlood(/* confirmedIndex= */ 2403);
+        }
+
+        TestSession addFlood(long confirmedIndex) {
             TestSession flooder = fixture.addSession("H");
             flooder.logOn(PRIMARY);
             for (int round = 0; round < 4; round++) {
@@ -498,7 +512,9 @@ class ReportRepairTest {
                 }
                 busy.sendOrders(100, TestSession.SELL, 2);
             }
-            flooder.close(2404, 2403);
+            flooder.sendRecord(record ->
+                    record.reportIndex(2404).deliveredReportIndex(2403).confirmedReportIndex(confirmedIndex));
+            flooder.close(2404, confirmedIndex);
             return flooder;
         }
 

@@ -56,8 +56,11 @@ class ResponseBlockTest {
     }
 
     private void renumberUndelivered(long deliveredSeqNum, long nextSeqNum) {
-        session.sendRecord(
-                record -> record.reportIndex(1).deliveredReportIndex(1).deliveredSeqNum(deliveredSeqNum));
+        session.sendRecord(record -> record.reportIndex(1)
+                .deliveredReportIndex(1)
+                .confirmedReportIndex(1)
+                .deliveredSeqNum(deliveredSeqNum)
+                .confirmedSeqNum(deliveredSeqNum));
         session.close(1, 1);
         fixture.applyOperatorCommand(TestMessages.encodeSetNumbers(session.sessionId, 0, nextSeqNum));
         session.logOn(PRIMARY);
@@ -66,8 +69,11 @@ class ResponseBlockTest {
     @Test
     void keepsABlockAcrossClosesUntilItsLastRejectIsDelivered() {
         session.sendBusinessRejects(3, 5, 1);
-        session.sendRecord(
-                record -> record.reportIndex(1).deliveredReportIndex(1).deliveredSeqNum(4));
+        session.sendRecord(record -> record.reportIndex(1)
+                .deliveredReportIndex(1)
+                .confirmedReportIndex(1)
+                .deliveredSeqNum(4)
+                .confirmedSeqNum(4));
 
         for (int count = 0; count < 3; count++) {
             fixture.applyOperatorCommand(TestMessages.encodeCloseDay(0));

@@ -136,13 +136,17 @@ final class TestSession {
                         body));
     }
 
+    /** The broker has also confirmed the delivered reports. */
     void sendWatermark(long reportIndex, long deliveredReportIndex) {
-        sendRecord(record -> record.reportIndex(reportIndex).deliveredReportIndex(deliveredReportIndex));
+        sendRecord(record -> record.reportIndex(reportIndex)
+                .deliveredReportIndex(deliveredReportIndex)
+                .confirmedReportIndex(deliveredReportIndex));
     }
 
     void close(long reportIndex, long deliveredReportIndex) {
         sendRecord(record -> record.reportIndex(reportIndex)
                 .deliveredReportIndex(deliveredReportIndex)
+                .confirmedReportIndex(deliveredReportIndex)
                 .closesSession(Flag.TRUE));
     }
 

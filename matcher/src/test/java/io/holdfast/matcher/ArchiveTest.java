@@ -359,7 +359,7 @@ class ArchiveTest {
                 .failOperations(DiskFaults.PERSISTENT, "archive/", DiskOperation.SYNC);
     }
 
-    /** Closes the day, marks its reports as delivered, and closes the next. */
+    /** Closes the day, marks its reports as confirmed, and closes the next. */
     private void expireFirstDay() {
         closeDay();
         cluster.simulator.runFor(2 * SECOND_NS);
@@ -368,6 +368,7 @@ class ArchiveTest {
                 record -> record.sessionEpoch(epoch)
                         .reportIndex(2 * ORDER_COUNT)
                         .deliveredReportIndex(2 * ORDER_COUNT)
+                        .confirmedReportIndex(2 * ORDER_COUNT)
                         .putBody(new byte[0], 0, 0))));
         closeDay();
         cluster.simulator.runFor(3 * SECOND_NS);

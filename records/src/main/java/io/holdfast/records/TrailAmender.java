@@ -34,6 +34,7 @@ final class TrailAmender {
             Comparator.comparingInt(LateRunDecoder::sessionEpoch).thenComparingLong(LateRunDecoder::firstSeqNum));
 
     private final List<UnsentRangeDecoder> unsentRanges = new ArrayList<>();
+    private final List<UnsentRangeDecoder> writtenRanges = new ArrayList<>();
     private final UnclosedEpochs unclosedEpochs = new UnclosedEpochs();
 
     /** Of the reports that a reset has numbered again although an earlier number is not proven unsent. */
@@ -65,7 +66,8 @@ final class TrailAmender {
                 UnsentRangeDecoder range = new UnsentRangeDecoder()
                         .wrapAndApplyHeader(ArchivedHistory.copyMessage(message), 0, new MessageHeaderDecoder());
                 if (range.sessionId() == sessionId) {
-                    unsentRanges.add(range);
+                    (range.lateEpoch() == UnsentNumbers.EPOCH_OF_WRITTEN_RANGE ? writtenRanges : unsentRanges)
+                            .add(range);
                 }
             }
             case UnclosedEpochDecoder.TEMPLATE_ID -> {
@@ -151,6 +153,11 @@ final class TrailAmender {
         return message.seqNum() == 0 && message.runIndex() >= 0;
     }
 
+    private boolean isKnownWritten(StoredMessage message) {
+        return writtenRanges.stream()
+                .anyMatch(range -> coversMessage(range, message, UnsentNumbers.EPOCH_OF_WRITTEN_RANGE));
+    }
+
     private static boolean coversMessage(UnsentRangeDecoder range, StoredMessage message, int lateEpoch) {
         return range.lateEpoch() == lateEpoch
                 && message.seqNum() >= range.firstSeqNum()
@@ -232,7 +239,7 @@ final class TrailAmender {
             });
         }
 
-        private void addSentReport(long reportIndex) {
+        private void addSentReport(long reportIndex, boolean isKnownWritten) {
             firstSentIndex = firstSentIndex == 0 ? reportIndex : firstSentIndex;
             long offset = reportIndex - firstSentIndex;
             // Odd bits are for negative offsets.
@@ -240,18 +247,26 @@ final class TrailAmender {
             if (sentReports.get(bitIndex)) {
                 renumberedIndexes.add(reportIndex);
             }
-            sentReports.set(bitIndex);
+            sentReports.set(bitIndex, !isKnownWritten);
+        }
+
+        private void addSentResponse(StoredMessage response, boolean isKnownWritten) {
+            int hash = response.body().hashCode();
+            if (sentResponseHashes.contains(hash) && response.isPossResend()) {
+                uncertainResponses.add(response);
+            }
+            if (!isKnownWritten) {
+                sentResponseHashes.add(hash);
+            }
         }
 
         private void passIfSent(StoredMessage message, int lateEpoch) {
             if (!isUnsent(message, lateEpoch)) {
                 unsentReportsByIndex.remove(message.reportIndex());
                 if (lateEpoch == 0 && message.isReport()) {
-                    addSentReport(message.reportIndex());
-                } else if (!message.isReport()
-                        && !sentResponseHashes.add(message.body().hashCode())
-                        && message.isPossResend()) {
-                    uncertainResponses.add(message);
+                    addSentReport(message.reportIndex(), isKnownWritten(message));
+                } else if (!message.isReport()) {
+                    addSentResponse(message, lateEpoch == 0 && isKnownWritten(message));
                 }
                 consumer.accept(message);
             } else if (message.reportIndex() > lastNumberedIndex) {

@@ -251,7 +251,8 @@ class CountedLogoutScenarioTest {
     @Test
     void repeatsOnlyTheFillsThatTheBrokerHasNotConfirmed() {
         venue.fillOrder(2);
-        venue.runForMs(3000);
+        venue.runForMs(31_000);
+        venue.answerTestRequest();
         venue.fillOrder(1);
         venue.broker.sendMessage("5", "58=Bye");
         expectedSeqNum = getSeqNum(venue.waitForMessage("35=5")) + 1;
@@ -355,6 +356,8 @@ class CountedLogoutScenarioTest {
         venue.runForMs(100);
         if (asksForGap) {
             venue.broker.sendMessage("2", "7=" + expectedSeqNum + "|16=0");
+        } else {
+            venue.answerTestRequest();
         }
         venue.runForMs(400);
 

@@ -347,8 +347,15 @@ class DataLossScenarioTest {
         identifiers.add(findField(expectResponse("D", "11=SELL" + TERMS + 2, "150=F"), 527));
         cluster.matchers.stream().filter(matcher -> matcher.node.isRunning()).forEach(matcher -> matcher.node.pause());
         expectResponse("F", "11=HELD|41=BUY|55=SYM0|54=1", "11=HELD");
-        broker.listMessages("35=8").forEach(report -> identifiers.add(findField(report, 17)));
-        broker.listMessages("150=0").forEach(report -> identifiers.add(findField(report, 37)));
+        for (String report : broker.listMessages("35=8")) {
+            // Each reset repeats this unconfirmed report from before the disk's image.
+            if (!(report.contains("|97=Y|") && report.contains("|11=OLD|17=1|150=0|"))) {
+                identifiers.add(findField(report, 17));
+                if (report.contains("|150=0|")) {
+                    identifiers.add(findField(report, 37));
+                }
+            }
+        }
         loseEveryDisk();
     }
 

@@ -60,7 +60,7 @@ class FirmSuspensionScenarioTest {
 
         assertThat(venue.getLeaderGauge("resting_orders")).isZero();
         sibling.tryLogOn(/* isAtBackup= */ false, 1, "141=Y");
-        assertOrdersCancelled(venue.receiveMessages(sibling, LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
+        assertOrdersCancelled(venue.receiveMessages(sibling, 2 * LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
     }
 
     @Test
@@ -129,7 +129,8 @@ class FirmSuspensionScenarioTest {
         venue.cluster.waitUntilLive();
         venue.cluster.waitUntil("every order is cancelled", () -> venue.getLeaderGauge("resting_orders") == 0);
         sibling.logOn(/* isReset= */ true);
-        assertOrdersCancelled(venue.receiveMessages(sibling, LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
+        // The unconfirmed acknowledgements repeat first.
+        assertOrdersCancelled(venue.receiveMessages(sibling, 2 * LIVE_ORDER_COUNT + 1), ClusterVersion.LATEST);
         assertResendRepeats(heavy, messages);
         assertOtherFirmTrades();
     }

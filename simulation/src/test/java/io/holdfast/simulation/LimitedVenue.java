@@ -132,6 +132,18 @@ final class LimitedVenue {
         simulator.runFor(10 * MILLISECOND_NS);
     }
 
+    /** Answers the TestRequest that precedes the venue's Logout, so that the next reset repeats nothing. */
+    void logOutWithConfirmation(ScriptedBroker broker) {
+        broker.allowClose();
+        broker.takeMessages();
+        broker.sendMessage("5", "58=Bye");
+        cluster.waitUntil("a TestRequest", () -> !broker.listMessages("35=1").isEmpty());
+        broker.sendMessage(
+                "0", "112=" + SessionVenue.getField(broker.listMessages("35=1").getLast(), 112));
+        cluster.waitUntil("the connection is closed", broker::isClosed);
+        logOut(broker);
+    }
+
     /** Takes at least {@code messageCount} messages other than Heartbeats and TestRequests. */
     List<String> receiveMessages(ScriptedBroker broker, int messageCount) {
         List<String> messages = new ArrayList<>();

@@ -48,7 +48,7 @@ class LogonBacklogNoticeScenarioTest {
         }
         venue.runForMs(2000);
         assertThat(broker.listMessages("150=0")).hasSize(expiredOrderCount + 1);
-        broker.closeConnection();
+        venue.logOutWithConfirmation();
         venue.runForMs(1000);
         venue.closeDay();
         venue.runForMs(2000);

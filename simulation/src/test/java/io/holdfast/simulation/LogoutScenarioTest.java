@@ -28,7 +28,9 @@ class LogoutScenarioTest {
         venue.broker.sendMessage(msgType, fields);
         venue.broker.sendMessage("5", "58=Bye");
 
-        venue.runForMs(1000);
+        venue.runForMs(900);
+        venue.answerTestRequest();
+        venue.runForMs(100);
 
         assertThat(venue.broker.listMessages(expectedField).size()).isEqualTo(ORDER_COUNT);
         assertThat(venue.listAllMessages().getLast()).contains("|35=5|");

@@ -2,7 +2,6 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The old gateway closes the first Logon after a move, which leaves a gap in the broker's MsgSeqNums. */
@@ -16,9 +15,7 @@ class MoveGapScenarioTest {
 
     @Test
     void acceptsAnOrderAfterTheLogonReplyIfTheGapFillCoversIt() {
-        String answer = sendOrderAfterMove(/* gapFillsOrder= */ true);
-
-        KnownIssue.expectFailure("|103=8|", () -> assertThat(answer).contains("|150=0|"));
+        assertThat(sendOrderAfterMove(/* gapFillsOrder= */ true)).contains("|150=0|");
     }
 
     private String sendOrderAfterMove(boolean gapFillsOrder) {

@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** With a retention of 1 ms, the second close reclaims a BusinessMessageReject only if it was delivered, and a report only if it was confirmed. */
+/** With a retention of 1 ms, the second close reclaims a BusinessMessageReject or a report only if it was confirmed. */
 class ReclaimScenarioTest {
     private static final MatcherSettings SETTINGS = new MatcherSettings(
             MatcherSettings.DEFAULT.sequenceLease(),
@@ -72,16 +74,23 @@ class ReclaimScenarioTest {
         assertThat(countResentRejects()).isOne();
     }
 
-    @Test
-    void reclaimsTheRejectAfterItsDelivery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reclaimsTheRejectOnlyAfterItsConfirmation(boolean isConfirmed) {
         logOn(false);
         assertThat(countResentRejects()).isOne();
-        simulator.runFor(8 * SECOND_NS);
+        simulator.runFor(31 * SECOND_NS);
+        if (isConfirmed) {
+            broker.sendMessage(
+                    "0",
+                    "112=" + SessionVenue.getField(broker.listMessages("35=1").getLast(), 112));
+        }
+        simulator.runFor(SECOND_NS);
 
         closeDayTwice();
         logOn(false);
 
-        assertThat(countResentRejects()).isZero();
+        assertThat(countResentRejects()).isEqualTo(isConfirmed ? 0 : 1);
     }
 
     @Test

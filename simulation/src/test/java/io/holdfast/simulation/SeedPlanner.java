@@ -105,11 +105,9 @@ final class SeedPlanner {
                 Duration.ofMillis(Draws.drawValue(random, List.of(0, 300, 1500))),
                 /* nextExpectedRatio= */ 0.4,
                 /* gapFillRatio= */ delaysCopies ? 0.7 : 0.25);
-        // A scheduled reset waives what a broker has confirmed, which one that sends without reading does too.
-        boolean hasScheduledReset = plan.config().sessions().stream().anyMatch(SessionDefinition::resetAtEndOfDay);
         Misbehavior misbehavior = new Misbehavior(
                 /* slowReaderCount= */ drawOneIn(6),
-                /* nonReaderCount= */ drawOneIn(10) * (hasScheduledReset ? 0 : 1),
+                /* nonReaderCount= */ drawOneIn(10),
                 /* resendRequesterCount= */ drawOneIn(6),
                 /* disconnectsPerSecond= */ drawOneIn(variesLogons ? 1 : 3) * random.nextDouble(2),
                 /* resetsPerSecond= */ drawOneIn(4) * random.nextDouble(4),

@@ -174,7 +174,8 @@ class SequenceRepairScenarioTest {
         venue.broker.tryLogOn(PRIMARY, 1, "789=" + seqNum);
         venue.runForMs(1000);
 
-        assertThat(listExecTypes(venue)).containsExactly("F", "6", "4");
+        // A lower number drops the original of the unconfirmed acknowledgement.
+        assertThat(String.join("", listExecTypes(venue))).isEqualTo(seqNum < 50 ? "0F64" : "F64");
     }
 
     @Test
@@ -185,7 +186,7 @@ class SequenceRepairScenarioTest {
         venue.logOnWithReset(PRIMARY);
         venue.runForMs(1000);
 
-        assertThat(listExecTypes(venue)).containsExactly("F", "6", "4");
+        assertThat(listExecTypes(venue)).containsExactly("0", "F", "6", "4");
     }
 
     @Test
@@ -223,6 +224,8 @@ class SequenceRepairScenarioTest {
     @ValueSource(ints = {1, 50})
     void numbersUnwrittenRejectsAndNoticesFromTheOperatorsNumber(int seqNum) {
         SessionVenue venue = new SessionVenue(Policy.NONE);
+        venue.logOutWithConfirmation();
+        venue.logOnWithReset(PRIMARY);
         venue.pauseMatchers();
         venue.runForMs(1000);
         venue.broker.sendMessage("D", "11=REFUSED|55=SYM0|54=1|38=1|40=2|44=1");

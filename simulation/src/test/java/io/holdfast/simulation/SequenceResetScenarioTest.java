@@ -10,7 +10,6 @@ import io.holdfast.simulation.SessionVenue.Policy;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sequence reset waives only what was written to a connection that could read it. */
+/** A sequence reset waives only what the broker has confirmed. */
 class SequenceResetScenarioTest {
     private static final int SEED_COUNT = 40;
 
@@ -45,6 +44,7 @@ class SequenceResetScenarioTest {
         venue.logOn(PRIMARY);
         venue.broker.sendMessage("2", "7=" + beginSeqNum + "|16=" + endSeqNum);
         venue.waitForMessage("34=" + endSeqNum);
+        venue.logOutWithConfirmation();
 
         venue.logOnWithReset(PRIMARY);
 
@@ -70,6 +70,7 @@ class SequenceResetScenarioTest {
                 .asString()
                 .contains("|43=Y|");
         assertThat(venue.broker.listMessages("35=4")).isEmpty();
+        venue.logOutWithConfirmation();
         venue.logOnWithReset(PRIMARY);
         assertThat(venue.broker.listMessages("35=8")).isEmpty();
     }
@@ -86,6 +87,7 @@ class SequenceResetScenarioTest {
             venue.requestOrdStatus();
             venue.runForMs(60_000);
         }
+        venue.logOutWithConfirmation();
 
         venue.logOnWithReset(PRIMARY);
         assertThat(venue.broker.listMessages("35=8")).isEmpty();
@@ -205,35 +207,6 @@ class SequenceResetScenarioTest {
     }
 
     @Test
-    void repeatsAtAScheduledResetOnlyTheReportsThatTheBrokersLogoutMayHaveCrossed() {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.runForMs(3000);
-        venue.fillOrder(1);
-        venue.broker.sendMessage("5", "58=Bye");
-        venue.closeDay();
-
-        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
-
-        assertThat(venue.waitForMessage("34=2")).contains("|150=F|", "|97=Y|");
-    }
-
-    @Test
-    void takesNoDelayedLogoutForAConfirmationOfLaterReports() {
-        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
-        venue.runForMs(3000);
-        venue.fillOrder(1);
-        venue.runForMs(4000);
-        venue.broker.setClockOffsetNs(-TimeUnit.SECONDS.toNanos(4));
-        venue.broker.sendMessage("5", "58=Bye");
-        venue.broker.setClockOffsetNs(0);
-        venue.closeDay();
-
-        venue.broker.tryLogOn(PRIMARY, 1, "141=N");
-
-        assertThat(venue.waitForMessage("34=2")).contains("|150=F|", "|97=Y|");
-    }
-
-    @Test
     void waivesNoPartOfAResendThatFollowsTheLogout() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=4000|40=2|44=5|59=1");
@@ -268,12 +241,12 @@ class SequenceResetScenarioTest {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         for (int count = 0; count < 8; count++) {
             venue.runForMs(30_000);
-            venue.broker.sendMessage("0", "112=none");
+            venue.answerTestRequest();
         }
         venue.fillOrder(1);
         venue.closeDay();
         if (isAnswered) {
-            venue.broker.sendMessage("0", "112=" + getField(venue.waitForMessage("35=1"), 112));
+            venue.answerTestRequest();
         }
         venue.runForMs(3000);
         venue.broker.sendMessage("5", "58=Bye");
@@ -385,7 +358,7 @@ class SequenceResetScenarioTest {
         venue.runForMs(2000);
         venue.endFaults();
         venue.logOnWithReset(PRIMARY);
-        assertThat(venue.listAllMessages().getLast()).contains("|35=j|", "|34=2|");
+        assertThat(venue.listAllMessages().getLast()).contains("|35=j|", "|34=3|");
         venue.runForMs(29_000);
         venue.pauseMatchers();
         venue.primary.getDisk().getFaults().hangOperations("journal");
@@ -395,7 +368,7 @@ class SequenceResetScenarioTest {
         venue.runForMs(100);
 
         assertThat(venue.listAllMessages().getLast())
-                .contains("|35=4|", "|36=3|")
+                .contains("|35=4|", "|36=4|")
                 .doesNotContain("|123=");
     }
 
@@ -416,9 +389,9 @@ class SequenceResetScenarioTest {
 
         assertThat(venue.listAllMessages())
                 .map(message -> getSeqNum(message) + " " + getField(message, 35) + getField(message, 150))
-                .containsExactly("1 A", "2 j", "3 86", "4 84");
+                .containsExactly("1 A", "2 80", "3 j", "4 86", "5 84");
         assertThat(venue.waitForMessage("150=6")).contains("|97=Y|");
-        venue.requestOrdStatus();
+        venue.logOutWithConfirmation();
         venue.logOnWithReset(BACKUP);
         assertThat(venue.listAllMessages()).hasSize(1);
     }

@@ -198,8 +198,19 @@ final class SessionVenue {
         runForMs(MatcherSettings.DEFAULT.gatewayLostTimeout().toMillis() + 500);
     }
 
+    /** Answers the last TestRequest of the connection. */
     void answerTestRequest() {
-        broker.sendMessage("0", "112=" + getField(waitForMessage("35=1"), 112));
+        waitForMessage("35=1");
+        broker.sendMessage("0", "112=" + getField(broker.listMessages("35=1").getLast(), 112));
+    }
+
+    /** Logs out like a stock engine that has read everything, which confirms the reports. There must be an unconfirmed one. */
+    void logOutWithConfirmation() {
+        int testRequestCount = broker.listMessages("35=1").size();
+        broker.sendMessage("5", "58=Bye");
+        cluster.waitUntil("a TestRequest", () -> broker.listMessages("35=1").size() > testRequestCount);
+        answerTestRequest();
+        waitForMessage("35=5");
     }
 
     void endFaults() {

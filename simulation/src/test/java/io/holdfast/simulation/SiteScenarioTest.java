@@ -49,8 +49,16 @@ class SiteScenarioTest {
                         .toList());
         large.runForMs(2500);
         large.broker.sendMessage("F", "11=HELD-CANCEL|41=X|55=SYM0|54=1");
-        large.waitForMessage("150=6");
 
-        assertThat(ScriptedVenue.readFiles(holder).values()).anyMatch(content -> content.contains("HELD-CANCEL"));
+        // The holder commits its copy and then deletes it, which can precede the notice.
+        while (ScriptedVenue.readFiles(holder).values().stream()
+                .noneMatch(content -> content.contains("HELD-CANCEL"))) {
+            assertThat(large.broker.listMessages("150=6"))
+                    .as("a notice before the copy")
+                    .isEmpty();
+            assertThat(large.broker.isClosed()).isFalse();
+            large.runForMs(1);
+        }
+        large.waitForMessage("150=6");
     }
 }

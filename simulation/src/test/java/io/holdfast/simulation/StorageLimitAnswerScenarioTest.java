@@ -90,7 +90,7 @@ class StorageLimitAnswerScenarioTest extends StorageLimitScenario {
         assertThat(venue.exchangeMessages(heavy, requests.size(), requests::get))
                 .allSatisfy(response -> assertThat(response).contains("|35=9|", "|37=1|"));
         if (movesToBackup) {
-            venue.logOut(heavy);
+            venue.logOutWithConfirmation(heavy);
         }
         ScriptedBroker broker = movesToBackup ? venue.logOn(0, 1) : heavy;
         venue.cluster.matchers.forEach(matcher -> matcher.node.pause());
@@ -219,7 +219,7 @@ class StorageLimitAnswerScenarioTest extends StorageLimitScenario {
                                 : formatCancel(allocateId(), lastIds[index - halfCount])))
                 .filteredOn(response -> response.contains("|150=4|"))
                 .hasSize(halfCount);
-        venue.logOut(heavy);
+        venue.logOutWithConfirmation(heavy);
         assertThat(venue.exchangeMessages(
                         venue.logOn(0, seed % 2),
                         halfCount,

@@ -69,6 +69,24 @@ final class Confirmations {
                 : deliveredIndex;
     }
 
+    /** Returns the MsgSeqNum through which the stored messages stay delivered. */
+    long getFinalSeqNum(int sessionId) {
+        long deliveredSeqNum = runs.getDeliveredSeqNum(sessionId);
+        return rows.getFlag(sessionId, IS_TRACKED)
+                ? Math.min(deliveredSeqNum, rows.getValue(sessionId, SEQ_NUM))
+                : deliveredSeqNum;
+    }
+
+    /** The broker has handled every message below {@code endSeqNum}. */
+    void confirmMessagesBelow(int sessionId, long endSeqNum) {
+        long reportIndex =
+                runs.findReportIndexBelow(sessionId, endSeqNum, sessionRows.getNumberedReportIndex(sessionId));
+        sessionRows.markDelivered(sessionId, reportIndex);
+        runs.raiseDeliveredSeqNum(sessionId, endSeqNum - 1);
+        rows.raiseValue(sessionId, REPORT_INDEX, reportIndex);
+        rows.raiseValue(sessionId, SEQ_NUM, endSeqNum - 1);
+    }
+
     /** No report through {@code reportIndex} will be repeated. */
     void waiveReports(int sessionId, long reportIndex) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {
@@ -85,7 +103,7 @@ final class Confirmations {
     }
 
     /** Extends the previous range unless the broker has confirmed a later message. Must precede the delivery of the new range. */
-    private void addRepeatedRange(int sessionId, long endSeqNum) {
+    void addRepeatedRange(int sessionId, long endSeqNum) {
         if (runs.getDeliveredSeqNum(sessionId) >= rows.getValue(sessionId, REPEATED_END_SEQ_NUM)) {
             long reportIndex = sessionRows.getDeliveredReportIndex(sessionId);
             long beginSeqNum = runs.findFirstRepeatedSeqNum(
@@ -100,15 +118,14 @@ final class Confirmations {
                 .repeatedEndSeqNum(rows.getValue(sessionId, REPEATED_END_SEQ_NUM));
     }
 
-    /** Makes the unconfirmed messages undelivered, as far as they are retained. They get new numbers from {@code firstSeqNum} on. */
-    void revokeUnconfirmedDelivery(int sessionId, long firstSeqNum) {
+    /** Makes the unconfirmed messages undelivered, as far as they are retained. Those through {@code waivedSeqNum} stay delivered, unless they are reports. */
+    void revokeUnconfirmedDelivery(int sessionId, long waivedSeqNum) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {
             sessionRows.revokeDelivery(
                     sessionId,
                     Math.max(rows.getValue(sessionId, REPORT_INDEX), streams.getFirstReportIndex(sessionId) - 1));
-            runs.lowerDeliveredSeqNum(sessionId, rows.getValue(sessionId, SEQ_NUM));
+            runs.lowerDeliveredSeqNum(sessionId, Math.max(waivedSeqNum, rows.getValue(sessionId, SEQ_NUM)));
             rows.setFlag(sessionId, IS_TRACKED, false);
         }
-        addRepeatedRange(sessionId, firstSeqNum);
     }
 }

@@ -7,7 +7,7 @@ import io.holdfast.engine.store.SegmentTable;
 import io.holdfast.protocol.ClusterVersion;
 
 /**
- * Frees the confirmed reports and the delivered local messages of closed days, one session after another, and marks the segments that
+ * Frees the confirmed reports and local messages of closed days, one session after another, and marks the segments that
  * hold others. Its steps are driven by the log, so every replica reclaims the same.
  */
 public final class DayReclaimer {
@@ -81,13 +81,19 @@ public final class DayReclaimer {
                 return true;
             }
             if (trimReports(sessionId)
-                    && runs.trimRuns(sessionId, RUNS_PER_SLICE) < RUNS_PER_SLICE
+                    && runs.trimRuns(sessionId, RUNS_PER_SLICE, getReclaimableSeqNum(sessionId)) < RUNS_PER_SLICE
                     && markNextSegment(sessionId)
                     && markLocalMessages(sessionId)) {
                 moveToSession(sessionId + 1);
             }
         }
         return false;
+    }
+
+    private long getReclaimableSeqNum(int sessionId) {
+        return table.waivesOnlyConfirmed()
+                ? table.confirmations.getFinalSeqNum(sessionId)
+                : runs.getDeliveredSeqNum(sessionId);
     }
 
     /** Returns true if nothing is left to trim. */
@@ -97,9 +103,8 @@ public final class DayReclaimer {
             // A drop copy that nobody has ever used would keep every report of its firm.
             table.waiveReports(sessionId, firstRecentIndex - 1);
         }
-        // A retention of 0 asks for the space at once, which leaves a broker no time to confirm.
         long reclaimableIndex = retention.getRetentionNs() == 0
-                ? table.getDeliveredReportIndex(sessionId)
+                ? table.getWaivableReportIndex(sessionId)
                 : table.confirmations.getFinalReportIndex(sessionId);
         long firstRetainedIndex = Math.min(reclaimableIndex + 1, firstRecentIndex);
         long sliceEndIndex = streams.getFirstReportIndex(sessionId) + REPORTS_PER_SLICE;

@@ -46,7 +46,7 @@ public final class DropCopyScopes {
     public DefinitionConflict findConflict(int sessionId, DefineSessionDecoder definition, String firm) {
         if (leavesReportsBehind(sessionId, definition, firm)
                 && (mayStillNumberReports(sessionId)
-                        || table.getDeliveredReportIndex(sessionId) < getLastOwnIndex(sessionId))) {
+                        || table.getWaivableReportIndex(sessionId) < getLastOwnIndex(sessionId))) {
             return DefinitionConflict.FIRM_WITH_REPORTS;
         }
         if (!hasCopies(sessionId)) {
@@ -61,7 +61,7 @@ public final class DropCopyScopes {
         if (mayStillNumberReports(sessionId)) {
             return DefinitionConflict.DROP_COPY_LOGGED_ON;
         }
-        return table.getDeliveredReportIndex(sessionId) < rows.getValue(sessionId, LAST_OWN_INDEX)
+        return table.getWaivableReportIndex(sessionId) < rows.getValue(sessionId, LAST_OWN_INDEX)
                 ? DefinitionConflict.DROP_COPY_WITH_OWN_REPORTS
                 : DefinitionConflict.NONE;
     }

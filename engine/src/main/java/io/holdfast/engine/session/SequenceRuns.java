@@ -51,6 +51,9 @@ public final class SequenceRuns {
     /** Bounds the work of one reset. A connection's unwritten output and queued requests make fewer runs. */
     private static final int MAX_RENUMBERED_RUN_COUNT = 1 << 16;
 
+    /** Bounds what each Logon of a broker that never confirms adds to the store. */
+    private static final int MAX_RECURRING_RUN_COUNT = 64;
+
     private final LongListPool elements;
     /** The runs below it were dropped by a reset, and only the audit trail reads them. */
     private final LongTable firstValidRuns;
@@ -264,6 +267,40 @@ public final class SequenceRuns {
                 firstRun, endRun, firstSeqNum, lastReportIndex - deliveredReportIndex, localMessageCount);
     }
 
+    /**
+     * Returns the MsgSeqNum through which the local messages that are already repeats exceed {@link #MAX_RECURRING_RUN_COUNT}, or 0.
+     * Only the runs from {@code firstSeqNum} on count.
+     */
+    long findExcessRepeatSeqNum(int sessionId, long firstSeqNum) {
+        long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
+        long firstRun = Math.max(findRun(sessionId, firstSeqNum), endRun - MAX_RENUMBERED_RUN_COUNT);
+        int repeatCount = 0;
+        for (long run = endRun - 1; run >= firstRun; run--) {
+            if (isLocalMessage(sessionId, run)
+                    && (getField(sessionId, run, COUNT_AND_FLAG) & 1) != 0
+                    && ++repeatCount > MAX_RECURRING_RUN_COUNT) {
+                return getEndSeqNum(sessionId, run) - 1;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the index before the first report from {@code seqNum} on, {@code numberedIndex} if there is none, or 0 if the search is too long. */
+    long findReportIndexBelow(int sessionId, long seqNum, long numberedIndex) {
+        long firstRun = findRun(sessionId, seqNum);
+        for (long run = firstRun; run < getEndRun(sessionId); run++) {
+            if (!isLocalMessage(sessionId, run)) {
+                return getField(sessionId, run, TARGET)
+                        - 1
+                        + Math.max(0, seqNum - getField(sessionId, run, FIRST_SEQ_NUM));
+            }
+            if (run - firstRun == MAX_RENUMBERED_RUN_COUNT) {
+                return 0;
+            }
+        }
+        return numberedIndex;
+    }
+
     /** Returns the first report that has a number since the last reset, or {@code Long.MAX_VALUE}. */
     long findFirstReportIndex(int sessionId) {
         for (long run = getFirstRun(sessionId); run < getEndRun(sessionId); run++) {
@@ -335,13 +372,15 @@ public final class SequenceRuns {
         }
     }
 
-    /** Frees at most {@code maxRunCount} leading runs that no resend needs, and returns how many. */
-    int trimRuns(int sessionId, int maxRunCount) {
+    /** Frees at most {@code maxRunCount} leading runs that no resend needs, and returns how many. The local messages above {@code finalSeqNum} stay. */
+    int trimRuns(int sessionId, int maxRunCount, long finalSeqNum) {
         long start = getOldestRun(sessionId);
         long limit = Math.min(getEndRun(sessionId), start + maxRunCount);
         long run = start;
         while (run < limit
-                && (run < getFirstRun(sessionId) ? canTrimDroppedRun(sessionId, run) : canTrimRun(sessionId, run))) {
+                && (run < getFirstRun(sessionId)
+                        ? canTrimDroppedRun(sessionId, run)
+                        : canTrimRun(sessionId, run, finalSeqNum))) {
             run++;
         }
         firstValidRuns.raiseValue(sessionId, 0, run);
@@ -443,11 +482,11 @@ public final class SequenceRuns {
                         : segments.getReclaimPosition());
     }
 
-    private boolean canTrimRun(int sessionId, long run) {
+    private boolean canTrimRun(int sessionId, long run, long finalSeqNum) {
         return countReclaimed(sessionId, run) == getLength(sessionId, run)
                 || (isLocalMessage(sessionId, run)
                         && Locator.getPosition(getField(sessionId, run, TARGET)) < segments.getReclaimPosition()
-                        && getEndSeqNum(sessionId, run) - 1 <= getDeliveredSeqNum(sessionId));
+                        && getEndSeqNum(sessionId, run) - 1 <= finalSeqNum);
     }
 
     private long countReclaimed(int sessionId, long run) {

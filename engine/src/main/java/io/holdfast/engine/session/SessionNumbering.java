@@ -6,6 +6,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.ResponseBlocks;
 import io.holdfast.protocol.sbe.CommandOutcome;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.RepeatMessagesDecoder;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
@@ -124,6 +125,19 @@ public final class SessionNumbering {
         if (record.closesSession() == Flag.TRUE) {
             unsentNumbers.onConnectionClosed(record, table.getNextSeqNum(sessionId));
             closeConnection(sessionId);
+        }
+    }
+
+    /** Makes the next Logon repeat the unconfirmed messages, as it does after a refused one. */
+    public void scheduleRepeat(int clientId, RepeatMessagesDecoder request) {
+        int sessionId = request.sessionId();
+        if (table.waivesOnlyConfirmed()
+                && rows.isCurrentOwner(sessionId, clientId, request.sessionEpoch())
+                && !rows.isReplyPreset(sessionId)
+                && request.firstSeqNum() >= 1
+                && request.firstSeqNum() < table.getNextSeqNum(sessionId)) {
+            table.confirmations.confirmMessagesBelow(sessionId, request.firstSeqNum());
+            table.logonHistory.addLogouts(sessionId, /* logoutCount= */ 0, request.firstSeqNum());
         }
     }
 
@@ -326,8 +340,11 @@ public final class SessionNumbering {
         }
     }
 
-    /** For a provisional Logon this changes only the session's row. */
+    /** For a provisional Logon this drops no run. If it is abandoned, the unconfirmed messages stay undelivered. */
     void startReset(int sessionId) {
+        if (table.waivesOnlyConfirmed()) {
+            revokeUnconfirmedDelivery(sessionId);
+        }
         restartNumbering(sessionId, 1);
         rows.restartInboundNumbers(sessionId, 1);
         if (!table.isResetDeferred(sessionId)) {
@@ -344,15 +361,31 @@ public final class SessionNumbering {
      * has skipped one of their numbers for each refused Logon.
      */
     void repeatUnconfirmedMessages(int sessionId, long firstSeqNum) {
-        table.confirmations.revokeUnconfirmedDelivery(sessionId, firstSeqNum);
+        revokeUnconfirmedDelivery(sessionId);
+        table.confirmations.addRepeatedRange(sessionId, firstSeqNum);
         renumberUndeliveredMessages(sessionId, firstSeqNum);
         runs.raiseDeliveredSeqNum(sessionId, firstSeqNum - 1);
     }
 
+    private void revokeUnconfirmedDelivery(int sessionId) {
+        long firstSeqNum = table.confirmations.getFinalSeqNum(sessionId) + 1;
+        long endSeqNum = runs.getDeliveredSeqNum(sessionId) + 1;
+        long waivedSeqNum = 0;
+        if (table.waivesOnlyConfirmed() && runs.findNextStoredSeqNum(sessionId, firstSeqNum) < endSeqNum) {
+            unsentNumbers.storeWrittenRange(
+                    sessionId, firstSeqNum, endSeqNum, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
+            waivedSeqNum = runs.findExcessRepeatSeqNum(sessionId, firstSeqNum);
+        }
+        table.confirmations.revokeUnconfirmedDelivery(sessionId, waivedSeqNum);
+    }
+
     private void presetReply(int sessionId, long nextSeqNum) {
         if (table.logonHistory.getLastLogoutSeqNum(sessionId) > 0) {
-            table.confirmations.revokeUnconfirmedDelivery(sessionId, nextSeqNum);
+            revokeUnconfirmedDelivery(sessionId);
+            table.confirmations.addRepeatedRange(sessionId, nextSeqNum);
             table.logonHistory.clearLogouts(sessionId);
+        } else if (table.waivesOnlyConfirmed() && nextSeqNum < table.getNextSeqNum(sessionId)) {
+            revokeUnconfirmedDelivery(sessionId);
         }
         table.legacyRefusals.clearLogouts(sessionId);
         renumberUndeliveredMessages(sessionId, nextSeqNum);

@@ -98,6 +98,11 @@ public final class SessionTable {
         }
     }
 
+    /** Before cluster version 6, a reset and a close also waive messages that were only written. */
+    boolean waivesOnlyConfirmed() {
+        return version.isAtLeast(ClusterVersion.V6);
+    }
+
     /** Tells whether the runs still have the numbering from before the current epoch's reset. */
     public boolean isResetDeferred(int sessionId) {
         return provisionalLogons.isResetDeferred(sessionId);
@@ -207,6 +212,13 @@ public final class SessionTable {
         return rows.getDeliveredReportIndex(sessionId);
     }
 
+    /** Returns the index through which no connection needs the reports any more. */
+    long getWaivableReportIndex(int sessionId) {
+        return waivesOnlyConfirmed()
+                ? confirmations.getFinalReportIndex(sessionId)
+                : getDeliveredReportIndex(sessionId);
+    }
+
     /** Makes a session that has never logged on start after {@code reportIndex}. */
     void waiveReports(int sessionId, long reportIndex) {
         rows.waiveReports(sessionId, reportIndex);
@@ -290,7 +302,11 @@ public final class SessionTable {
     private void encodeUndeliveredMessages(int sessionId) {
         UndeliveredRuns renumbered = findRunsToRenumber(sessionId);
         long firstSeqNum = isResetDeferred(sessionId) ? Long.MAX_VALUE : runs.findFirstUndeliveredSeqNum(sessionId);
+        long firstUnconfirmedSeqNum = isResetDeferred(sessionId)
+                ? Long.MAX_VALUE
+                : runs.findNextStoredSeqNum(sessionId, confirmations.getFinalSeqNum(sessionId) + 1);
         encoder.firstUndeliveredSeqNum(Math.min(firstSeqNum, rows.getReplySeqNum(sessionId)))
+                .firstUnconfirmedSeqNum(Math.min(firstUnconfirmedSeqNum, rows.getReplySeqNum(sessionId)))
                 .renumberedCount(renumbered.reportCount() + renumbered.localMessageCount())
                 .renumberedReportCount(renumbered.reportCount());
     }

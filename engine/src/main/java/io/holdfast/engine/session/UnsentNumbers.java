@@ -22,6 +22,9 @@ public final class UnsentNumbers {
     /** The lateEpoch of an UnsentRange that a seal has stored. */
     public static final int EPOCH_OF_SEAL = -1;
 
+    /** The lateEpoch of an UnsentRange with the opposite meaning: its numbers were written, although their messages repeat. */
+    public static final int EPOCH_OF_WRITTEN_RANGE = -2;
+
     private static final int FIRST_SEQ_NUM = 0;
     private static final int END_SEQ_NUM = 1;
     private static final int RANGE_SIZE = 2;
@@ -100,6 +103,17 @@ public final class UnsentNumbers {
                     .limit();
             amendments.storeAmendment(sessionId, length);
         });
+    }
+
+    /** Keeps the audit trail from taking the repeats of these numbers for a doubt. */
+    void storeWrittenRange(int sessionId, long firstSeqNum, long endSeqNum, long firstRun, long endRun) {
+        int length = amendments
+                .beginUnsentRange(sessionId, firstSeqNum, endSeqNum)
+                .firstRunIndex((int) firstRun)
+                .endRunIndex((int) endRun)
+                .lateEpoch(EPOCH_OF_WRITTEN_RANGE)
+                .limit();
+        amendments.storeAmendment(sessionId, length);
     }
 
     /** Stores the ranges from {@code minSeqNum} on for the day that is being sealed, and keeps them. */

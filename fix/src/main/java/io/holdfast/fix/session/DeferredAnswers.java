@@ -24,6 +24,7 @@ final class DeferredAnswers {
     private final ArrayDeque<Answer> answers = new ArrayDeque<>(0);
     private int queuedBytes;
     private int reservedBytes;
+    private boolean hasOutputEnded;
 
     private record Answer(
             int msgType,
@@ -40,13 +41,13 @@ final class DeferredAnswers {
      * @param copiedBytes the length of the input that {@code bodyWriter} retains
      */
     void sendOrDeferReject(@Nullable FixMessage rejected, int copiedBytes, Consumer<FixWriter> bodyWriter) {
-        if (!host.mayBrokerHaveGap()) {
+        if (!host.mayBrokerHaveGap() && !hasOutputEnded) {
             sendAll();
             sendMessage(MsgTypes.REJECT, bodyWriter);
             return;
         }
         DirectBuffer businessReject = rejected == null ? null : host.encodeBusinessReject(rejected);
-        if (isFull()) {
+        if (isFull() || hasOutputEnded) {
             sendBusinessReject(businessReject);
         } else {
             deferAnswer(MsgTypes.REJECT, copiedBytes, bodyWriter, businessReject);
@@ -61,6 +62,15 @@ final class DeferredAnswers {
         } else {
             deferAnswer(MsgTypes.HEARTBEAT, copiedBytes, bodyWriter, /* businessReject= */ null);
         }
+    }
+
+    boolean isEmpty() {
+        return answers.isEmpty();
+    }
+
+    /** The broker reads nothing after the Logout, and a resend would gap-fill a Reject. */
+    void onOutputEnded() {
+        hasOutputEnded = true;
     }
 
     void replaceWithBusinessRejects() {

@@ -26,6 +26,12 @@ public final class FixSession {
     /** For how long a Logout waits for the broker to show that it has no gap. */
     private static final long GAP_PROBE_TIMEOUT_NS = 500_000_000L;
 
+    /** For how long the answer to the broker's Logout waits for that of a TestRequest. Stock engines disconnect after 2 s. */
+    private static final long CONFIRMATION_TIMEOUT_NS = 1_000_000_000L;
+
+    /** A request that its engine has stored for this long would execute late. */
+    private static final long MAX_STORED_REQUEST_AGE_NS = 2_000_000_000L;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SessionHost host;
@@ -42,7 +48,7 @@ public final class FixSession {
     private @Nullable String logoutText;
     private @Nullable LogonRequest resetLogon;
     private byte[] resetLogonBytes = {};
-    private boolean isHandlingGapFilledMessage;
+    private boolean isSkippingGaps;
     private boolean acceptsRequestsAfterLogout;
     private boolean isResetDue;
 
@@ -50,7 +56,11 @@ public final class FixSession {
     private long maxResendSeqNum = Long.MAX_VALUE;
 
     private long lastResponseNs = NEVER;
+    private long confirmationRequestNs = NEVER;
     private long logoutSentNs;
+
+    /** The first message after the Logon that is no resend. The broker's engine has numbered the earlier ones without sending them. */
+    private long firstLiveSeqNum = Long.MAX_VALUE;
 
     /** From when the broker could have answered the Logout, and the venue would have read that answer. */
     private long logoutAnswerableNs;
@@ -63,6 +73,8 @@ public final class FixSession {
         ACTIVE,
         /** Input has stopped; the Logout or the reset follows once every request is answered. */
         ENDING,
+        /** The broker has sent its Logout, and only its answer to a TestRequest is still handled. */
+        CONFIRMING_OUTPUT,
         AWAITING_LOGOUT,
         ENDED
     }
@@ -95,21 +107,35 @@ public final class FixSession {
     }
 
     public boolean canAcceptMessage() {
-        return state == State.ACTIVE || state == State.AWAITING_LOGOUT;
+        return state == State.ACTIVE || state == State.AWAITING_LOGOUT || state == State.CONFIRMING_OUTPUT;
     }
 
     /** Tells whether application messages may still be sent, which is until the venue's Logout. */
     public boolean canSendMessage() {
-        return state == State.ACTIVE || state == State.ENDING;
+        return state == State.ACTIVE || state == State.ENDING || state == State.CONFIRMING_OUTPUT;
+    }
+
+    /** Tells whether the broker's Logout is unanswered only because a TestRequest is. */
+    public boolean isConfirmingOutput() {
+        return state == State.CONFIRMING_OUTPUT;
     }
 
     /**
-     * Tells whether the broker may have given up on {@code message}: it is a resend that fills the gap before this
-     * connection's Logon, or it waited behind a gap and the broker has gap-filled it.
+     * Tells whether the broker may have given up on {@code message}: it is a resend that fills the gap around this
+     * connection's Logon, or it waited behind a gap that a sequence reset has ended.
      */
     public boolean isStaleRequest(FixMessage message) {
-        return isHandlingGapFilledMessage
-                || (message.getFlag(Tags.POSS_DUP_FLAG) && message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum());
+        return isSkippingGaps
+                || (message.getFlag(Tags.POSS_DUP_FLAG)
+                        && (message.getLong(Tags.MSG_SEQ_NUM) < logon.seqNum() || wasStoredDuringLogon(message)));
+    }
+
+    /** An engine only stores what it numbers between its Logon and the reply, until its next message reveals the gap. */
+    private boolean wasStoredDuringLogon(FixMessage resent) {
+        long origSendingTimeNs = resent.getTimestampNs(Tags.ORIG_SENDING_TIME);
+        return resent.getLong(Tags.MSG_SEQ_NUM) < firstLiveSeqNum
+                && origSendingTimeNs >= logon.sendingTimeNs()
+                && resent.getTimestampNs(Tags.SENDING_TIME) - origSendingTimeNs >= MAX_STORED_REQUEST_AGE_NS;
     }
 
     /** Answers the Logon, with a Logout if it cannot be accepted, and starts the recovery of both directions. */
@@ -149,7 +175,14 @@ public final class FixSession {
         timer.onReceived(nowNs);
         if (state == State.AWAITING_LOGOUT) {
             onMessageAfterLogout(message, offset, length, epochNs);
+        } else if (state == State.CONFIRMING_OUTPUT) {
+            if (message.getMsgType() == MsgTypes.HEARTBEAT) {
+                consumeIfExpected(message);
+            }
         } else if (checkHeader(message, epochNs)) {
+            if (firstLiveSeqNum == Long.MAX_VALUE && !message.getFlag(Tags.POSS_DUP_FLAG)) {
+                firstLiveSeqNum = message.getLong(Tags.MSG_SEQ_NUM);
+            }
             sequenceMessage(message, offset, length, epochNs);
             processQueuedMessages();
         }
@@ -235,6 +268,12 @@ public final class FixSession {
      * or a disabled session cannot, and half-closes the connection instead.
      */
     public boolean continueEnding(long nowNs) {
+        if (state == State.CONFIRMING_OUTPUT) {
+            if (host.awaitsTestResponse() && nowNs - confirmationRequestNs < CONFIRMATION_TIMEOUT_NS) {
+                return true;
+            }
+            state = State.ENDING;
+        }
         if (state != State.ENDING || host.hasUnansweredRequests()) {
             return state == State.ENDING;
         }
@@ -258,9 +297,12 @@ public final class FixSession {
                 return true;
             }
             host.endOutputWithoutLogout();
+        } else if (tryRequestConfirmation(nowNs)) {
+            return true;
         } else {
             sendLogout();
         }
+        deferredAnswers.onOutputEnded();
         if (endReason == DisconnectReason.LOGOUT_BY_BROKER) {
             endSession();
         } else {
@@ -288,6 +330,10 @@ public final class FixSession {
         messages.sendReject(message, reason, refTag);
     }
 
+    public boolean hasDeferredAnswers() {
+        return !deferredAnswers.isEmpty();
+    }
+
     /** Must be called before the connection is closed, so that the next one can recover the answers to malformed requests. */
     public void replaceDeferredRejects() {
         deferredAnswers.replaceWithBusinessRejects();
@@ -307,11 +353,27 @@ public final class FixSession {
         }
     }
 
+    /** An engine reads nothing after the answer to its Logout, so the TestRequest is answered first. */
+    private boolean tryRequestConfirmation(long nowNs) {
+        if (endReason != DisconnectReason.LOGOUT_BY_BROKER
+                || confirmationRequestNs != NEVER
+                || !host.hasUnconfirmedOutput()) {
+            return false;
+        }
+        confirmationRequestNs = nowNs;
+        state = State.CONFIRMING_OUTPUT;
+        deferredAnswers.sendAll();
+        messages.sendTestRequest();
+        return true;
+    }
+
     private void sendLogout() {
         deferredAnswers.sendAll();
         if (isResetDue && endReason == DisconnectReason.LOGOUT_BY_VENUE) {
             maxResendSeqNum = host.getNextOutboundSeqNum() - 1;
             // Its answer confirms the output that the reset will waive.
+            messages.sendTestRequest();
+        } else if (acceptsRequestsAfterLogout && host.hasUnconfirmedOutput()) {
             messages.sendTestRequest();
         }
         messages.sendLogout(logoutText);
@@ -576,9 +638,11 @@ public final class FixSession {
         }
     }
 
-    /** No resend can fill a gap any more, so the requests behind it count as gap-filled. */
+    /** No resend can fill a gap any more, so the requests behind it are stale. */
     private void skipGaps() {
+        isSkippingGaps = true;
         skipTo(Math.max(inbound.getNextSeqNum(), inbound.getHighestEarlySeqNum() + 1));
+        isSkippingGaps = false;
     }
 
     /** A request that has arrived gets an answer, even if the broker's engine gap-fills it with the lost ones. */
@@ -591,9 +655,7 @@ public final class FixSession {
             if (queued != null
                     && parseQueuedMessage(queued)
                     && !MsgTypes.isSessionMessage(rules.queuedMessage().getMsgType())) {
-                isHandlingGapFilledMessage = true;
                 processMessage(rules.queuedMessage());
-                isHandlingGapFilledMessage = false;
             }
         }
         inbound.advanceTo(newSeqNum);

@@ -58,6 +58,16 @@ public interface SessionHost extends GapQueueBudget {
     /** Prompts a broker that has not shown whether it has a gap. Returns true while its input may still show that it has none. */
     boolean probeBrokerGap();
 
+    /** Tells whether the answer to a TestRequest would confirm a message, which a sequence reset then need not repeat. */
+    default boolean hasUnconfirmedOutput() {
+        return false;
+    }
+
+    /** Tells whether the venue's last TestRequest is unanswered. */
+    default boolean awaitsTestResponse() {
+        return false;
+    }
+
     /** Cancels the resends, and half-closes the connection after the queued output. Input continues as after a Logout. */
     void endOutputWithoutLogout();
 

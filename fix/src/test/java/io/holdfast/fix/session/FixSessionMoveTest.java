@@ -1,7 +1,5 @@
 package io.holdfast.fix.session;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 /** The venue has sent the Logout of a move, and waits at most 10 s for the answer. */
@@ -35,12 +33,7 @@ class FixSessionMoveTest {
     void acceptsTheRequestsBehindAMalformedOne() {
         transcript.receiveMessage("35=D|34=2|11=A|").receiveOrder(3, "");
 
-        assertThat(transcript.takeOutput())
-                .hasSize(2)
-                .endsWith("request 3")
-                .first()
-                .asString()
-                .startsWith("35=3|");
+        transcript.expectOutput("business reject 2", "request 3");
     }
 
     @Test

@@ -147,14 +147,27 @@ class FixSessionRecoveryTest {
     }
 
     @Test
-    void passesReceivedRequestsThatBrokerGapFillsAsStale() {
+    void passesAnOrderThatWasStoredDuringTheLogonAsStale() {
+        Transcript.startLoggedOn()
+                .receiveMessage("35=0|34=4|")
+                .expectOutput("35=2|34=2|7=2|16=0|")
+                .receiveLateResend(2, /* delayS= */ 30)
+                .receiveLateResend(3, /* delayS= */ 1)
+                .expectOutput("stale request 2", "request 3")
+                .receiveMessage("35=0|34=6|")
+                .receiveLateResend(5, /* delayS= */ 30)
+                .expectOutput("35=2|34=3|7=5|16=0|", "request 5");
+    }
+
+    @Test
+    void executesReceivedRequestsThatBrokerGapFills() {
         logOnWithGap()
                 .receiveOrder(11, "")
                 .receiveMessage("35=1|34=12|112=X|")
                 .receiveOrder(13, "")
                 .receiveOrder(14, "")
                 .receiveGapFill(2, 14)
-                .expectOutput("stale request 11", "stale request 13", "request 14");
+                .expectOutput("request 11", "request 13", "request 14");
     }
 
     @Test

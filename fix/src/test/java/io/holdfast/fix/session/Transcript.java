@@ -79,6 +79,14 @@ final class Transcript implements SessionHost {
         return receiveMessage("35=D|34=" + seqNum + "|" + headerFields + Frames.ORDER);
     }
 
+    /** Resends an order that was numbered at the time of the Logon. */
+    Transcript receiveLateResend(long seqNum, int delayS) {
+        return receiveBytes(Frames.createFrame(
+                identity.getVersion(),
+                "35=D|49=B|56=V|34=%d|52=20270107-14:30:%02d|43=Y|122=20270107-14:30:00|".formatted(seqNum, delayS)
+                        + Frames.ORDER));
+    }
+
     Transcript receiveGapFill(long seqNum, long newSeqNum) {
         return receiveMessage("35=4|34=" + seqNum + "|" + POSS_DUP + "123=Y|36=" + newSeqNum + "|");
     }

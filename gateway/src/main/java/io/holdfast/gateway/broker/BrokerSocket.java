@@ -236,6 +236,12 @@ public final class BrokerSocket implements ConnectionHandler {
         releaseResources();
     }
 
+    /** Discards the unwritten output and half-closes the connection. Input continues. */
+    public void endOutput() {
+        setOutput(null);
+        connection.sendEndOfStream();
+    }
+
     private void releaseResources() {
         closed = true;
         suspended = false;

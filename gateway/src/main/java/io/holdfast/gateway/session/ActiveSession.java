@@ -5,6 +5,7 @@ import static io.holdfast.protocol.Messages.HEADER_LENGTH;
 import io.holdfast.fix.codec.FixMessage;
 import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.MsgTypes;
+import io.holdfast.fix.codec.SessionRejectReason;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.fix.session.DisconnectReason;
 import io.holdfast.fix.session.FixSession;
@@ -73,7 +74,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private final BrokerSocket socket;
     private final SessionOutput output;
     private final DeliveryTracker delivery;
-    private final SendingTimeEstimator sendingTimes;
     private final MessageEncoder encoder;
     private final KeepAliveSender keepAlive;
     private final OutboundSequence outbound;
@@ -126,7 +126,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         identity = entry.createIdentity();
         OutputQueue queue = new OutputQueue(socket, nowNs);
         delivery = factory.createDeliveryTracker(logon);
-        sendingTimes = new SendingTimeEstimator(logon.request().sendingTimeNs(), nowNs);
         flow = factory.createOrderFlow(logon, this::trackRefusal);
         inputBacklog = new InputBacklog(socket, client, nowNs);
         orders = factory.loadOrders(this, logon);
@@ -144,7 +143,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         output = factory.createOutput(logon, queue, outbound, delivery, resender, logonGate);
         nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
         if (logon.request().nextExpectedSeqNum() <= grant.replySeqNum()) {
-            delivery.onRecovered(1, logon.request().nextExpectedSeqNum(), /* lastReportIndex= */ 0);
+            delivery.onNextExpectedSeqNum(logon.request().nextExpectedSeqNum());
         }
     }
 
@@ -409,9 +408,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             flow.getDeferrer().pollBacklog(flow, orders, outbound.getReportIndex());
         }
         protocol.onTimer(nowNs, socket.isInputSuspended() || logonGate.isClosed());
-        if (gapDetector.pollDelay(nowNs, socket.isInputSuspended())) {
-            protocol.sendDeferredAnswers();
-        }
+        pollDeferredRejects(nowNs);
         orders.loadOlderOrders();
         if (client.getLeaderLink() != null) {
             orders.reloadIfNeeded(outbound.getReportIndex());
@@ -433,6 +430,13 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+            if (delivery.pollTestRequestDue(outbound.getLastStoredSeqNum(), nowNs)
+                    && client.getLeaderLink() != null
+                    && !isResending()
+                    && canSendReports()
+                    && canRespond()) {
+                protocol.sendTestRequest();
+            }
             output.recordProgress(client.getLeaderLink() != null, nowNs);
             if (output.allowWriteRetry(nowNs) || isResending()) {
                 scheduler.scheduleWork(this);
@@ -471,6 +475,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                 protocol.sendDeferredAnswers();
             }
         }
+        if (tryScheduleRepeat(message)) {
+            protocol.logOut("Log on again for the messages with an old SendingTime", DisconnectReason.PROTOCOL_ERROR);
+        }
         keepAlive.onBrokerMessage(message, clock.getNowNs());
         logOutIfFlooding();
         if (!protocol.canAcceptMessage() || client.getLeaderLink() == null || recoveryHold.isActive()) {
@@ -507,6 +514,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         DisconnectReason reason =
                 admission.isFlooding() ? DisconnectReason.FLOODING : DisconnectReason.CLOSED_BY_BROKER;
+        if (protocol.isConfirmingOutput()) {
+            reason = DisconnectReason.LOGOUT_BY_BROKER;
+        }
         disconnect(closeReason == null ? reason : closeReason, false);
     }
 
@@ -614,7 +624,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         if (!gapDetector.isGapUnknown()) {
             return false;
         }
-        if (!logonGate.isClosed() && protocol.canSendMessage() && gapDetector.tryStartProbe()) {
+        if (!logonGate.isClosed() && protocol.canSendMessage() && gapDetector.tryStartProbe(clock.getNowNs())) {
             protocol.sendTestRequest();
         }
         // A session that is ending leaves the answer unread.
@@ -623,6 +633,16 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             gapDetector.markGapKnown();
         }
         return true;
+    }
+
+    @Override
+    public boolean hasUnconfirmedOutput() {
+        return delivery.hasUnconfirmedOutput(outbound.getLastStoredSeqNum());
+    }
+
+    @Override
+    public boolean awaitsTestResponse() {
+        return delivery.awaitsTestResponse();
     }
 
     @Override
@@ -650,6 +670,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void logOutForSuspension() {
+        delivery.onSuspension();
         protocol.logOut(SuspensionLogout.LOGOUT_TEXT, DisconnectReason.STORAGE_LIMIT);
     }
 
@@ -684,6 +705,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             protocol.replaceDeferredRejects();
             if (reason == closeReason && reason != DisconnectReason.FLOODING) {
                 socket.closeAfterDelivery();
+            } else if (mayRejectOutputLate(reason)) {
+                LateRejectReader reader = new LateRejectReader(socket, this::tryScheduleRepeat);
+                entry.setLateRejectReader(reader);
+                reader.startReading();
             } else {
                 socket.close();
             }
@@ -694,20 +719,56 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     private void trackDelivery(FixMessage message) {
-        long sentNs = sendingTimes.estimateSentNs(message.getTimestampNs(Tags.SENDING_TIME), clock.getNowNs());
         if (message.getMsgType() == MsgTypes.RESEND_REQUEST) {
-            delivery.onResendRequest(message.getLong(Tags.BEGIN_SEQ_NO));
+            delivery.onResendRequest();
             if (outbound.hasSentLogout()) {
                 delivery.stopTracking();
             }
         } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
-            delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID), clock.getNowNs());
+            delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID));
         }
         if (message.getMsgType() != MsgTypes.LOGOUT) {
-            delivery.onBrokerMessage(sentNs);
+            delivery.onBrokerMessage();
         } else if (!outbound.hasSentLogout()) {
-            delivery.onBrokerLogout(sentNs);
             massAnswers.onBrokerLogout();
+        }
+    }
+
+    /** An engine counts a message that it rejects for its SendingTime, so only a new MsgSeqNum can bring it again. That takes a Logon. */
+    private boolean tryScheduleRepeat(FixMessage message) {
+        if (message.getMsgType() != MsgTypes.REJECT
+                || message.getLong(Tags.SESSION_REJECT_REASON)
+                        != SessionRejectReason.SENDING_TIME_ACCURACY_PROBLEM.getCode()
+                || client.getActiveVersion() < ClusterVersion.V6) {
+            return false;
+        }
+        long seqNum = message.getLong(Tags.REF_SEQ_NUM);
+        long firstSeqNum = seqNum >= 1 && seqNum < outbound.getNextSeqNum() ? delivery.onSendingTimeReject(seqNum) : 0;
+        if (firstSeqNum == 0) {
+            return false;
+        }
+        if (state != State.FINISHED) {
+            outbound.appendWatermark();
+        }
+        outbound.appendRepeat(firstSeqNum);
+        return true;
+    }
+
+    /** Tells whether the broker may yet find an unconfirmed message in its socket's buffer, and reject it for its SendingTime. */
+    private boolean mayRejectOutputLate(DisconnectReason reason) {
+        return (reason == DisconnectReason.SLOW_READER || reason == DisconnectReason.HEARTBEAT_TIMEOUT)
+                && hasUnconfirmedOutput();
+    }
+
+    /** A Reject waits until the broker has shown that it has no gap. If it does not, a BusinessMessageReject replaces that. */
+    private void pollDeferredRejects(long nowNs) {
+        if (gapDetector.pollDelay(nowNs, socket.isInputSuspended())) {
+            protocol.sendDeferredAnswers();
+        } else if (gapDetector.isProbeDue() && protocol.hasDeferredAnswers()) {
+            probeBrokerGap();
+            if (gapDetector.hasProbeTimedOut(nowNs)) {
+                protocol.replaceDeferredRejects();
+            }
         }
     }
 

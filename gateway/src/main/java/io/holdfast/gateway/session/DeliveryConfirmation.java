@@ -1,41 +1,62 @@
 package io.holdfast.gateway.session;
 
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a delivery frontier lag behind the socket, until the broker's messages show what it has read. */
+/** Keeps one connection's unanswered TestRequests, each with the output that its answer confirms, and decides when the next is due. */
 final class DeliveryConfirmation {
-    private record Sample(long position, long timeNs) {}
+    private static final int MAX_PROBE_COUNT = 64;
+    private static final long NEVER = Long.MAX_VALUE;
 
-    private final LongSupplier writtenPosition;
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
-    private long sampledPosition;
-    private long confirmedPosition;
+    /** A TestRequest, with the last report and the last stored message before it. */
+    record Probe(long testRequestSeqNum, long reportIndex, long storedSeqNum) {}
 
-    DeliveryConfirmation(LongSupplier writtenPosition) {
-        this.writtenPosition = writtenPosition;
+    private final long intervalNs;
+    private final ArrayDeque<Probe> probes = new ArrayDeque<>(0);
+
+    /** The stored messages through this MsgSeqNum need no further TestRequest. */
+    private long probedSeqNum;
+
+    private long dueNs = NEVER;
+
+    DeliveryConfirmation(long intervalNs) {
+        this.intervalNs = intervalNs;
     }
 
-    long getPosition() {
-        return confirmedPosition;
+    /** Returns true once the stored message {@code storedSeqNum}, or an earlier one, has had no TestRequest for the interval. */
+    boolean pollProbeDue(long storedSeqNum, long nowNs) {
+        dueNs = storedSeqNum > probedSeqNum ? Math.min(dueNs, nowNs + intervalNs) : NEVER;
+        return nowNs >= dueNs;
     }
 
-    void addSample(long nowNs) {
-        if (writtenPosition.getAsLong() > sampledPosition) {
-            sampledPosition = writtenPosition.getAsLong();
-            samples.add(new Sample(sampledPosition, nowNs));
+    void addProbe(Probe probe) {
+        if (probes.size() == MAX_PROBE_COUNT) {
+            // A slow reader answers the oldest first.
+            probes.removeLast();
         }
+        probes.add(probe);
+        probedSeqNum = probe.storedSeqNum();
+        dueNs = NEVER;
     }
 
-    /** The broker has read what was written until {@code timeNs}. */
-    void confirmSamples(long timeNs) {
-        while (!samples.isEmpty() && timeNs - samples.element().timeNs() >= 0) {
-            confirmedPosition = samples.remove().position();
+    boolean hasUnansweredProbe() {
+        return !probes.isEmpty();
+    }
+
+    /** Removes the probe with {@code testRequestSeqNum} and the earlier ones. Returns null if there is no such probe. */
+    @Nullable
+    Probe takeProbe(long testRequestSeqNum) {
+        for (Probe probe : probes) {
+            if (probe.testRequestSeqNum() == testRequestSeqNum) {
+                probes.removeIf(earlier -> earlier.testRequestSeqNum() <= testRequestSeqNum);
+                return probe;
+            }
         }
+        return null;
     }
 
-    void discardSamples() {
-        samples.clear();
-        sampledPosition = confirmedPosition;
+    /** The TestRequests so far may confirm less than their output, or get no answer. */
+    void requireNewProbe() {
+        probedSeqNum = 0;
     }
 }

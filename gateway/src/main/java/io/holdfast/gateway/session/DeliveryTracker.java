@@ -1,22 +1,19 @@
 package io.holdfast.gateway.session;
 
 /**
- * Tracks through which stored message the broker's socket has received everything, which is all that a sequence reset
- * may waive and a close may reclaim. The messages that the cluster numbered for this connection form a gap, until a resend
- * has written them or NextExpectedMsgSeqNum(789) has confirmed them. It also tracks which of the written messages the broker has shown to have read.
+ * Tracks through which stored message the broker's socket has received everything.
+ * The messages that the cluster numbered for this connection form a gap, until a resend
+ * has written them or NextExpectedMsgSeqNum(789) has confirmed them. It also tracks which of the written messages the broker has
+ * confirmed, by 789 or by its answer to a TestRequest. A sequence reset waives only those, and a close reclaims only those.
  */
 final class DeliveryTracker {
-    /** An engine may send a Logout and close without reading what is on its way. */
-    private static final long LOGOUT_CONFIRMATION_DELAY_NS = 2_000_000_000L;
-
-    private final long confirmationDelayNs;
     private final boolean needsConfirmation;
     private final long grantedReportIndex;
+    private final long possResendReportIndex;
     private final long replySeqNum;
     private final long repeatedBeginSeqNum;
     private final long repeatedEndSeqNum;
-    private final DeliveryConfirmation reportConfirmation;
-    private final DeliveryConfirmation seqNumConfirmation;
+    private final DeliveryConfirmation confirmation;
     private long gapBeginSeqNum;
     private long gapEndSeqNum;
 
@@ -30,25 +27,26 @@ final class DeliveryTracker {
 
     private long writtenReportIndex;
     private long writtenSeqNum;
+    private long confirmedReportIndex;
+    private long confirmedSeqNum;
     private boolean hasBrokerResponded;
+    private boolean hasRejectedOutput;
+    private boolean isSuspended;
     private boolean isStopped;
-
-    /** The broker's last ResendRequest has not been served up to the reply, so its engine may only have queued what follows that. */
-    private boolean isBrokerRecovering;
 
     /** An engine only queues the new messages until its ResendRequest is served, and discards them at a Logout. */
     private boolean isResendPending;
 
     /**
-     * @param confirmationDelayNs exceeds the silence after which the broker disconnects
+     * @param probeIntervalNs for how long a message may be unconfirmed before a TestRequest follows it
      * @param needsConfirmation false if writing a message delivers it
      */
-    DeliveryTracker(LogonGrant grant, long confirmationDelayNs, boolean needsConfirmation) {
+    DeliveryTracker(LogonGrant grant, long probeIntervalNs, boolean needsConfirmation) {
         this.needsConfirmation = needsConfirmation;
-        reportConfirmation = new DeliveryConfirmation(this::getContiguousReportIndex);
-        seqNumConfirmation = new DeliveryConfirmation(this::getContiguousSeqNum);
-        this.confirmationDelayNs = confirmationDelayNs;
+        confirmation = new DeliveryConfirmation(probeIntervalNs);
+        confirmedSeqNum = grant.firstUnconfirmedSeqNum() - 1;
         grantedReportIndex = grant.deliveredReportIndex();
+        possResendReportIndex = grant.possResendReportIndex();
         replySeqNum = grant.replySeqNum();
         repeatedBeginSeqNum = grant.repeatedBeginSeqNum();
         repeatedEndSeqNum = grant.repeatedEndSeqNum();
@@ -77,11 +75,13 @@ final class DeliveryTracker {
     }
 
     long getConfirmedReportIndex() {
-        return hasBrokerResponded ? reportConfirmation.getPosition() : 0;
+        return hasBrokerResponded
+                ? Math.max(confirmedReportIndex, areRepeatsWaived() ? getContiguousReportIndex() : 0)
+                : 0;
     }
 
     long getConfirmedSeqNum() {
-        return hasBrokerResponded ? seqNumConfirmation.getPosition() : 0;
+        return hasBrokerResponded ? Math.max(confirmedSeqNum, areRepeatsWaived() ? getContiguousSeqNum() : 0) : 0;
     }
 
     boolean hasBrokerResponded() {
@@ -110,41 +110,77 @@ final class DeliveryTracker {
     }
 
     /** Until a message other than a Logout follows its Logon, the broker may have discarded the reply and all behind it. */
-    void onBrokerMessage(long sentNs) {
+    void onBrokerMessage() {
         hasBrokerResponded = true;
-        confirmOutput(sentNs - confirmationDelayNs);
+    }
+
+    /** Takes the Logon's NextExpectedMsgSeqNum(789), which must not exceed the reply's number. */
+    void onNextExpectedSeqNum(long nextExpectedSeqNum) {
+        onRecovered(1, nextExpectedSeqNum, /* lastReportIndex= */ 0);
+        if (nextExpectedSeqNum == replySeqNum) {
+            confirmThrough(getContiguousReportIndex(), getContiguousSeqNum());
+        }
+    }
+
+    /** Tells whether the answer to a TestRequest would confirm a message. {@code lastStoredSeqNum} is the last one that is numbered. */
+    boolean hasUnconfirmedOutput(long lastStoredSeqNum) {
+        return getConfirmableSeqNum(lastStoredSeqNum) > confirmedSeqNum;
+    }
+
+    boolean pollTestRequestDue(long lastStoredSeqNum, long nowNs) {
+        return confirmation.pollProbeDue(
+                hasUnconfirmedOutput(lastStoredSeqNum) ? getConfirmableSeqNum(lastStoredSeqNum) : 0, nowNs);
+    }
+
+    boolean awaitsTestResponse() {
+        return confirmation.hasUnansweredProbe();
+    }
+
+    void onTestRequest(long seqNum, long reportIndex, long lastStoredSeqNum) {
+        // The messages that a reset has renumbered precede every TestRequest.
+        confirmation.addProbe(
+                new DeliveryConfirmation.Probe(seqNum, reportIndex, Math.max(writtenSeqNum, lastStoredSeqNum)));
     }
 
     /** An engine answers in sequence, so it has read all before the venue's TestRequest with {@code testRequestSeqNum}. */
-    void onTestResponse(long testRequestSeqNum, long nowNs) {
-        if (testRequestSeqNum > writtenSeqNum) {
-            sampleOutput(nowNs);
-            confirmOutput(nowNs);
+    void onTestResponse(long testRequestSeqNum) {
+        DeliveryConfirmation.Probe probe = confirmation.takeProbe(testRequestSeqNum);
+        if (probe == null || hasRejectedOutput) {
+            return;
+        }
+        if (!isStopped) {
+            // The queue of a slow reader may never be empty.
+            writtenReportIndex = Math.max(writtenReportIndex, probe.reportIndex());
+            writtenSeqNum = Math.max(writtenSeqNum, probe.storedSeqNum());
+        }
+        confirmThrough(
+                Math.min(probe.reportIndex(), getContiguousReportIndex()),
+                Math.min(probe.storedSeqNum(), getContiguousSeqNum()));
+        if (confirmedSeqNum < probe.storedSeqNum()) {
+            confirmation.requireNewProbe();
         }
     }
 
-    void sampleOutput(long nowNs) {
-        if (!isResendPending) {
-            reportConfirmation.addSample(nowNs);
-            seqNumConfirmation.addSample(nowNs);
-        }
-    }
-
-    void onResendRequest(long beginSeqNum) {
-        if (beginSeqNum < replySeqNum) {
-            // The broker has handled nothing behind its gap.
-            reportConfirmation.discardSamples();
-            seqNumConfirmation.discardSamples();
-        }
-        isBrokerRecovering = true;
+    void onResendRequest() {
         isResendPending = true;
+        confirmation.requireNewProbe();
     }
 
-    /** Not for a Logout behind the venue's, which is no answer if the broker has skipped the TestRequest before that. */
-    void onBrokerLogout(long sentNs) {
-        if (!isBrokerRecovering) {
-            confirmOutput(sentNs - LOGOUT_CONFIRMATION_DELAY_NS);
+    /**
+     * The broker has discarded {@code seqNum} for its SendingTime, so no later answer confirms anything. Returns the MsgSeqNum from
+     * which the messages must repeat, or 0 if they already do.
+     */
+    long onSendingTimeReject(long seqNum) {
+        if (hasRejectedOutput || seqNum < repeatedEndSeqNum) {
+            return 0;
         }
+        hasRejectedOutput = true;
+        return hasGap() ? Math.min(seqNum, gapBeginSeqNum) : seqNum;
+    }
+
+    /** Each repeat is recorded, so a suspended firm that resets in a loop and never confirms would exceed the storage budget. */
+    void onSuspension() {
+        isSuspended = true;
     }
 
     /** Counts no further output. An engine handles a Logout ahead of its gap, and discards the rest of the resend. */
@@ -170,7 +206,6 @@ final class DeliveryTracker {
         if (isStopped) {
             return;
         }
-        isBrokerRecovering &= endSeqNum < replySeqNum;
         if (beginSeqNum <= gapBeginSeqNum) {
             if (endSeqNum > gapBeginSeqNum) {
                 gapBeginSeqNum = endSeqNum;
@@ -189,9 +224,18 @@ final class DeliveryTracker {
         }
     }
 
-    private void confirmOutput(long timeNs) {
-        reportConfirmation.confirmSamples(timeNs);
-        seqNumConfirmation.confirmSamples(timeNs);
+    /** Tells whether a suspended session has had nothing but the repeats of its reset. */
+    private boolean areRepeatsWaived() {
+        return isSuspended && replySeqNum == 1 && getContiguousReportIndex() <= possResendReportIndex;
+    }
+
+    private void confirmThrough(long reportIndex, long seqNum) {
+        confirmedReportIndex = Math.max(confirmedReportIndex, reportIndex);
+        confirmedSeqNum = Math.max(confirmedSeqNum, seqNum);
+    }
+
+    private long getConfirmableSeqNum(long lastStoredSeqNum) {
+        return hasGap() || isStopped ? getContiguousSeqNum() : Math.max(writtenSeqNum, lastStoredSeqNum);
     }
 
     private long getContiguousReportIndex() {

@@ -25,7 +25,8 @@ public record LogonGrant(
         long resetLogonSeqNum,
         long repeatedBeginSeqNum,
         long repeatedEndSeqNum,
-        long refusalIndex) {
+        long refusalIndex,
+        long firstUnconfirmedSeqNum) {
     public static LogonGrant decodeGrant(SessionStateDecoder state) {
         byte[] appliedSeqNums = new byte[state.sbeRewind().appliedSeqNumsLength()];
         state.getAppliedSeqNums(appliedSeqNums, 0, appliedSeqNums.length);
@@ -50,7 +51,8 @@ public record LogonGrant(
                 Math.max(0, state.repeatedBeginSeqNum()),
                 Math.max(0, state.repeatedEndSeqNum()),
                 // A matcher of an earlier release does not send the field, so any entry may have a refusal.
-                state.refusalIndex() > 0 ? state.refusalIndex() : Long.MAX_VALUE);
+                state.refusalIndex() > 0 ? state.refusalIndex() : Long.MAX_VALUE,
+                Math.max(1, state.firstUnconfirmedSeqNum()));
     }
 
     /** A matcher of an earlier release does not send the field, so any number may be undelivered. */

@@ -142,6 +142,9 @@ final class OutboundSequence {
 
     FixWriter beginSessionMessage(int msgType) {
         hasSentLogout |= msgType == MsgTypes.LOGOUT;
+        if (msgType == MsgTypes.TEST_REQUEST) {
+            delivery.onTestRequest(nextSeqNum, reportIndex, lastStoredSeqNum);
+        }
         // The Logon entry is itself the record of the reply.
         if (nextSeqNum != grant.replySeqNum()) {
             beginLocalRecord().reconnectTimeoutS(msgType == MsgTypes.LOGOUT ? reconnectTimeoutS : 0);
@@ -241,6 +244,11 @@ final class OutboundSequence {
 
     void appendOrderRateState(long emptyTimeNs) {
         recordWriter.appendOrderRateState(sessionId, emptyTimeNs);
+    }
+
+    /** Makes the next Logon repeat the unconfirmed messages from {@code firstSeqNum} on, which a record must have numbered. */
+    void appendRepeat(long firstSeqNum) {
+        recordWriter.appendRepeat(sessionId, grant.sessionEpoch(), firstSeqNum);
     }
 
     void appendSuspension() {

@@ -8,6 +8,7 @@ import io.holdfast.protocol.sbe.LogonResolution;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRateStateEncoder;
 import io.holdfast.protocol.sbe.OutputSummaryEncoder;
+import io.holdfast.protocol.sbe.RepeatMessagesEncoder;
 import io.holdfast.protocol.sbe.ResolveLogonEncoder;
 import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import io.holdfast.protocol.sbe.SuspendSessionEncoder;
@@ -89,6 +90,16 @@ public final class RecordWriter {
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)
                 .sessionId(sessionId)
                 .sessionEpoch(sessionEpoch);
+        records.append(buffer, 0, request.limit());
+    }
+
+    /** Requires cluster version 6. */
+    void appendRepeat(int sessionId, int sessionEpoch, long firstSeqNum) {
+        RepeatMessagesEncoder request = new RepeatMessagesEncoder()
+                .wrapAndApplyHeader(buffer, 0, headerEncoder)
+                .sessionId(sessionId)
+                .sessionEpoch(sessionEpoch)
+                .firstSeqNum(firstSeqNum);
         records.append(buffer, 0, request.limit());
     }
 

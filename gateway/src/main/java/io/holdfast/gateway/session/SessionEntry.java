@@ -19,6 +19,7 @@ public final class SessionEntry {
     private MifidChanges mifidChanges = MifidChanges.NONE;
     private FirmEntry firm;
     private @Nullable ActiveSession active;
+    private @Nullable LateRejectReader lateRejectReader;
     private int lastOwnedEpoch;
     private long disabledVersion;
     private boolean wasLastLogonUnanswered;
@@ -114,6 +115,15 @@ public final class SessionEntry {
 
     void setActive(@Nullable ActiveSession active) {
         this.active = active;
+        if (active != null && lateRejectReader != null) {
+            lateRejectReader.closeSocket();
+            lateRejectReader = null;
+        }
+    }
+
+    /** The reader's socket stays open at most until the session's next Logon at this gateway. */
+    void setLateRejectReader(LateRejectReader reader) {
+        lateRejectReader = reader;
     }
 
     /** Notes that this process has handled the Logon of {@code epoch}. Returns false if it already had. */

@@ -30,9 +30,6 @@ public final class SessionFactory {
     private static final long MAX_TOTAL_QUEUED_BYTES = 48 * 1024 * 1024;
     private static final long MAX_TOTAL_LOGON_BACKLOG_BYTES = 32 * 1024 * 1024;
 
-    /** Stock engines disconnect after 2.4 intervals without input. */
-    private static final int BROKER_TIMEOUT_HEARTBEAT_COUNT = 3;
-
     private final LoopClock clock;
     private final ClusterClient client;
     private final RecordStream records;
@@ -186,12 +183,11 @@ public final class SessionFactory {
         return new MessageEncoder(clock, writer, reportEncoder, directory, sessionId, identity);
     }
 
-    /** A scheduled reset is not the broker's choice, so it must not waive what the broker may not have read. */
+    /** Before cluster version 6 a reset waives all that is delivered, and a scheduled one is not the broker's choice. */
     DeliveryTracker createDeliveryTracker(AcceptedLogon logon) {
-        long timeoutNs = BROKER_TIMEOUT_HEARTBEAT_COUNT
-                * TimeUnit.SECONDS.toNanos(logon.request().heartbeatSeconds());
+        long intervalNs = TimeUnit.SECONDS.toNanos(logon.request().heartbeatSeconds());
         return new DeliveryTracker(
-                logon.grant(), timeoutNs, logon.entry().getDefinition().resetAtEndOfDay());
+                logon.grant(), intervalNs, logon.entry().getDefinition().resetAtEndOfDay());
     }
 
     KeepAliveSender createKeepAliveSender(

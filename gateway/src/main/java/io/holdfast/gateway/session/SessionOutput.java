@@ -150,7 +150,6 @@ final class SessionOutput {
 
     /** Appends a watermark if delivery has advanced, and frees unused buffer capacity. */
     void recordProgress(boolean hasLeader, long nowNs) {
-        delivery.sampleOutput(nowNs);
         if (hasLeader && !logonGate.isClosed()) {
             resender.resendGapIfDue(nowNs);
             outbound.appendWatermarkIfChanged();

@@ -68,7 +68,7 @@ class FloodTranscriptTest {
         for (int count = 0; count < 10_001; count++) {
             restrictSession();
             broker.sendMessage("U1", "58=A");
-            broker.expectMessage("380=3");
+            broker.expectMessageAfterTestRequests("380=3");
         }
 
         broker.sendCancel("C1", "UNKNOWN");

@@ -196,6 +196,15 @@ public final class FloodBroker implements Agent {
         if (answer == Answer.LOGON) {
             isLoggedOn = true;
             nextConnectNs = clock.getNanoTime();
+        } else if (message.getMsgType() == MsgTypes.TEST_REQUEST
+                && connection != null
+                && connection.hasOutputCapacity()) {
+            // Without this confirmation the next Logon would repeat the reports.
+            connection
+                    .beginMessage(MsgTypes.HEARTBEAT, clock.getEpochNanos())
+                    .putText(Tags.TEST_REQ_ID, message.getString(Tags.TEST_REQ_ID));
+            connection.finishMessage();
+            connection.flushOutput();
         } else if (answer == Answer.LOGOUT && connection != null) {
             if (message.hasField(Tags.TEXT)) {
                 logoutText = message.getString(Tags.TEXT);

@@ -47,6 +47,21 @@ public abstract class StockEngine implements AutoCloseable {
                 .isEqualTo(logonCount);
     }
 
+    /** Waits until the engine has answered a TestRequest after {@code report}, and the venue has recorded that. */
+    public void waitUntilConfirmed(ReceivedMessage report) {
+        TestCluster.waitUntil(
+                "the answer to a TestRequest",
+                () -> sessionMessages.stream()
+                        .anyMatch(message -> message.hasFields("35=0|49=" + report.getValue(56))
+                                && !message.hasFields("112=")
+                                && Long.parseLong(message.getValue(112)) > report.getSeqNum()));
+        // The record of the venue's Heartbeat carries the confirmation.
+        sendMessage("35=1|112=RECORDED");
+        TestCluster.waitUntil(
+                "the venue's Heartbeat",
+                () -> sessionMessages.stream().anyMatch(message -> message.hasFields("35=0|112=RECORDED")));
+    }
+
     /** Asserts that neither side has sent a session message of {@code msgTypes}. */
     public void assertNoSessionMessage(String... msgTypes) {
         assertThat(sessionMessages).noneMatch(message -> List.of(msgTypes).contains(message.getValue(35)));

@@ -60,6 +60,7 @@ class HeldCancelTest {
         waitUntilBackupServes();
         broker.logOnWithReset(CLUSTER.getFixAddress(1));
 
+        broker.expectMessage("150=0|11=A|97=Y");
         broker.expectMessage("150=4|11=C|41=A");
         nodes.resumeNode(PRIMARY);
         CLUSTER.startAllNodes();

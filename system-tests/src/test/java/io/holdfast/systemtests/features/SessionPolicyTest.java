@@ -42,6 +42,8 @@ class SessionPolicyTest {
             cluster.waitUntilLoggedOut(broker.getSession());
 
             broker.logOnWithReset(cluster.getFixAddress(0));
+            broker.expectMessage("150=0|11=GTC|97=Y");
+            broker.expectMessage("150=0|11=DAY|97=Y");
             assertThat(broker.expectMessage("150=4|11=DAY").getValue(58)).contains("disconnect");
             broker.expectResponse(formatStatus("GTC", symbol), "150=I|39=0");
         }

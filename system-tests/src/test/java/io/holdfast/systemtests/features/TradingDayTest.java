@@ -5,7 +5,6 @@ import static io.holdfast.systemtests.fixture.Orders.formatBuy;
 import static io.holdfast.systemtests.fixture.Orders.formatSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.control.Polling;
 import io.holdfast.control.operator.Requests;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
@@ -15,7 +14,6 @@ import io.holdfast.systemtests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -62,10 +60,7 @@ class TradingDayTest {
                 FixClient continuing = cluster.logOnNewSession(0)) {
             for (FixClient broker : List.of(resetting, continuing)) {
                 broker.expectResponse(formatBuy("DAY", symbol, 10, "5"), "150=0");
-                // A Logout confirms only what was written 2 s earlier.
-                Polling.sleepFor(Duration.ofSeconds(1));
                 broker.expectResponse("35=2|7=2|16=2", "34=2|43=Y");
-                Polling.sleepFor(Duration.ofSeconds(3));
                 broker.logOut();
                 cluster.waitUntilLoggedOut(broker.getSession());
             }
@@ -78,8 +73,8 @@ class TradingDayTest {
             resetting.logOn(cluster.getFixAddress(0)).assertFields("34=1");
             resetting.expectMessage("34=2|11=DAY|150=C");
             resetting.expectNoOtherMessage();
-            continuing.logOn(cluster.getFixAddress(0)).assertFields("34=5");
-            continuing.expectResponse("35=2|7=4|16=4", "34=4|43=Y|11=DAY|150=C");
+            continuing.logOn(cluster.getFixAddress(0)).assertFields("34=6");
+            continuing.expectResponse("35=2|7=5|16=5", "34=5|43=Y|11=DAY|150=C");
         }
     }
 

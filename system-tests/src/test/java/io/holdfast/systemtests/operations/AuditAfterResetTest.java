@@ -90,7 +90,7 @@ class AuditAfterResetTest {
     @ValueSource(booleans = {false, true})
     void printsSeqNumThatWasResent(boolean isGatewayKilled) {
         try (FixClient buyer = logOnWithOldNumbers()) {
-            buyer.expectResponse("35=2|7=4|16=4", "34=4|150=F");
+            buyer.expectResponse("35=2|7=5|16=5", "34=5|150=F");
             if (isGatewayKilled) {
                 restartGateway();
             }
@@ -103,9 +103,12 @@ class AuditAfterResetTest {
 
         for (CommandRun audit : List.of(runAudit(), runAudit(closeDay()))) {
             List<String> seqNums = listFillSeqNums(audit.output().lines().toList());
-            assertThat(seqNums).startsWith("4");
-            // The reset has repeated the fill unless its delivery was recorded.
-            audit.assertExitCode(seqNums.size() == 1 ? 0 : 1);
+            assertThat(seqNums).startsWith("5");
+            // The reset repeats the unconfirmed fill, which is a doubt only if the crash has lost the record of its
+            // delivery.
+            boolean isInDoubt =
+                    isGatewayKilled && seqNums.size() > 1 && audit.output().contains("may not have got");
+            audit.assertExitCode(isInDoubt ? 1 : 0);
         }
     }
 
@@ -128,12 +131,12 @@ class AuditAfterResetTest {
 
     @Test
     void namesSeqNumThatWasUnsentAtTheSeal() {
-        assertThat(runAudit(closeDay()).assertExitCode(1)).contains("may not have got 34=4 under");
+        assertThat(runAudit(closeDay()).assertExitCode(1)).contains("may not have got 34=5 under");
     }
 
     private FixClient logOnWithOldNumbers() {
         FixClient buyer = new FixClient(session);
-        buyer.setNextSeqNum(6);
+        buyer.setNextSeqNum(7);
         buyer.logOn(cluster.getFixAddress(0));
         return buyer;
     }

@@ -158,6 +158,8 @@ class RecordsPropertyTest {
             ReceivedMessage message = broker.receiveMessage().orElseThrow();
             if (Set.of("8", "9", "j").contains(message.getValue(35))) {
                 receivedMessages.add(message);
+            } else if (message.hasFields("35=1")) {
+                broker.sendMessage("35=0|112=" + message.getValue(112));
             }
             if (message.hasFields(fields) || message.hasFields(fields.replace("11=", "379="))) {
                 return message;

@@ -52,7 +52,7 @@ class RecordsTest {
         List<ReceivedMessage> copies = new ArrayList<>();
         try (ActiveLoad load = cluster.startLoad(1000);
                 FixClient dropCopy = cluster.logOnNewSession(0, "sender_comp_id=COPY", "firm=OWNER", "drop_copy=true");
-                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "")) {
+                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "HeartBtInt=5\n")) {
             runCommand(cluster, "instruments", "add", SYMBOL).assertExitCode(0);
             broker.waitUntilLoggedOn(1);
             reports.add(broker.expectResponse(formatBuy(FORMULA, SYMBOL, 10, "5"), "150=0"));
@@ -63,6 +63,7 @@ class RecordsTest {
             runCommand(cluster, "close-day").assertExitCode(0);
             reports.add(broker.expectMessage("11=B|39=C"));
             reports.forEach(report -> copies.add(dropCopy.expectMessage("17=" + report.getValue(17))));
+            broker.waitUntilConfirmed(reports.getLast());
             cluster.getNodes().killNode(cluster.findLeader());
             waitForCopies(2);
             runCommand(cluster, "close-day").assertExitCode(0);

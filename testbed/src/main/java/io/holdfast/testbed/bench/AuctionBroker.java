@@ -101,7 +101,7 @@ final class AuctionBroker implements AutoCloseable {
 
     private FixMessage expectMessage(int msgType) {
         FixMessage message = socket.readMessage();
-        while (message.getMsgType() == MsgTypes.HEARTBEAT) {
+        while (message.getMsgType() == MsgTypes.HEARTBEAT || message.getMsgType() == MsgTypes.TEST_REQUEST) {
             message = socket.readMessage();
         }
         if (message.getMsgType() != msgType) {

@@ -173,7 +173,7 @@ final class ProbeSession implements AutoCloseable {
         return message;
     }
 
-    /** A mass cancel's own report may come before or after its cancels, so it is skipped like a new heartbeat. */
+    /** A mass cancel's own report may come before or after its cancels, so it is skipped like a new Heartbeat or an answered TestRequest. */
     FixMessage readMessage() {
         FixMessage message;
         do {
@@ -182,7 +182,14 @@ final class ProbeSession implements AutoCloseable {
                 break;
             }
             lastReceivedSeqNum = message.getLong(Tags.MSG_SEQ_NUM);
+            if (message.getMsgType() == MsgTypes.TEST_REQUEST) {
+                getSocket()
+                        .beginMessage(MsgTypes.HEARTBEAT)
+                        .putText(Tags.TEST_REQ_ID, message.getString(Tags.TEST_REQ_ID));
+                getSocket().finishMessage();
+            }
         } while (message.getMsgType() == MsgTypes.HEARTBEAT
+                || message.getMsgType() == MsgTypes.TEST_REQUEST
                 || message.getMsgType() == MsgTypes.ORDER_MASS_CANCEL_REPORT);
         return message;
     }

@@ -1,0 +1,193 @@
+package io.holdfast.simulation;
+
+import static io.holdfast.simulation.SessionVenue.BACKUP;
+import static io.holdfast.simulation.SessionVenue.PRIMARY;
+import static io.holdfast.simulation.SessionVenue.getField;
+import static io.holdfast.simulation.SessionVenue.getSeqNum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.holdfast.simulation.SessionVenue.Policy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only the answer to a later TestRequest, or NextExpectedMsgSeqNum(789), confirms a report. HeartBtInt is 30 s. */
+class ConfirmationScenarioTest {
+    private static final String MALFORMED_ORDER = "11=BAD|55=SYM0|54=1|38=1|40=2|44=1|1=" + "A".repeat(33);
+
+    private SessionVenue venue = new SessionVenue(Policy.NONE);
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "SCHEDULED_RESET"})
+    void takesNeitherHeartbeatsNorALogoutForAConfirmation(Policy policy) {
+        venue = new SessionVenue(policy);
+        venue.fillOrder(1);
+        for (int count = 0; count < 4; count++) {
+            venue.runForMs(30_000);
+            venue.broker.sendMessage("0", "112=none");
+        }
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.waitForMessage("35=5");
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 1, policy == Policy.NONE ? "141=Y" : "141=N");
+        venue.runForMs(200);
+
+        assertThat(listRepeatedQuantities()).containsExactly("0", "1");
+    }
+
+    @Test
+    void confirmsOnlyTheReportsBeforeATestRequestThatIsAnsweredLate() {
+        venue.fillOrder(1);
+        venue.runForMs(31_000);
+        String firstTestRequest = venue.waitForMessage("35=1");
+        venue.broker.sendMessage("0", "112=none");
+        venue.fillOrder(1);
+        venue.runForMs(31_000);
+        assertThat(venue.broker.listMessages("35=1")).hasSize(2);
+        venue.broker.sendMessage("0", "112=" + getField(firstTestRequest, 112));
+
+        venue.logOnWithReset(BACKUP);
+
+        assertThat(listRepeatedQuantities()).containsExactly("2");
+    }
+
+    @Test
+    void repeatsNothingAndLeavesNoGapAfterACleanLogout() {
+        venue.fillOrder(2);
+        venue.logOutWithConfirmation();
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.waitForMessage("35=5");
+        assertThat(venue.listAllMessages())
+                .map(message -> getField(message, 35))
+                .containsExactly("A", "5");
+
+        venue.logOnWithReset(PRIMARY);
+
+        assertThat(venue.listAllMessages()).hasSize(1);
+    }
+
+    @Test
+    void repeatsNothingAfterADrainWhoseTestRequestIsAnswered() {
+        venue.drainPrimary(90);
+        venue.answerTestRequest();
+        venue.broker.sendMessage("5", "58=Bye");
+
+        venue.logOnWithReset(BACKUP);
+
+        assertThat(venue.listAllMessages()).hasSize(1);
+    }
+
+    @Test
+    void takesNextExpectedMsgSeqNumForAConfirmation() {
+        venue.broker.tryLogOn(PRIMARY, 3, "789=3");
+        venue.requestOrdStatus();
+
+        venue.logOnWithReset(PRIMARY);
+
+        assertThat(venue.broker.listMessages("35=8")).singleElement().asString().contains("|150=I|");
+    }
+
+    @Test
+    void boundsTheRejectsThatRepeatAtEveryReset() {
+        for (int count = 0; count < 100; count++) {
+            venue.broker.sendMessage("U1", "58=A");
+        }
+        venue.runForMs(100);
+
+        for (int expectedCount : List.of(100, 64, 64)) {
+            venue.logOnWithReset(PRIMARY);
+            venue.broker.sendMessage("0", "112=none");
+            venue.runForMs(100);
+            assertThat(venue.broker.listMessages("35=j")).hasSize(expectedCount);
+            assertThat(venue.broker.listMessages("150=0")).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {PRIMARY, BACKUP})
+    void repeatsTheReportsFromOneThatIsRejectedForItsSendingTime(boolean isAtBackup) {
+        venue.fillOrder(3);
+        venue.runForMs(31_000);
+        venue.broker.sendMessage("3", "45=" + getSeqNum(venue.waitForMessage("14=2")) + "|373=10");
+        venue.answerTestRequest();
+        venue.waitForMessage("35=5");
+        venue.broker.sendMessage("5", "58=Bye");
+
+        venue.logOn(isAtBackup);
+        venue.runForMs(1000);
+
+        assertThat(listRepeatedQuantities()).containsExactly("2", "3");
+    }
+
+    @Test
+    void repeatsAReportThatAPausedEngineRejectsAfterItsDisconnection() {
+        venue.broker.setReadEnabled(false);
+        venue.fillOrder(2);
+        venue.runForMs(130_000);
+        assertThat(venue.cluster.gateways.getFirst().getGauge("gateway_sessions"))
+                .isZero();
+        venue.broker.sendMessage("3", "45=4|373=10");
+        venue.runForMs(100);
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(listRepeatedQuantities()).containsExactly("2");
+    }
+
+    @Test
+    void keepsARejectBehindAResendRequestThatTheNetworkDelays() {
+        sendMalformedOrderAheadOfAGap();
+        venue.runForMs(800);
+        assertThat(venue.broker.listMessages("35=3")).isEmpty();
+
+        venue.broker.sendMessage("2", "7=3|16=0");
+        venue.waitForMessage("35=3");
+
+        assertThat(venue.listAllMessages())
+                .map(message -> getField(message, 35))
+                .containsSubsequence("8", "3");
+    }
+
+    @Test
+    void replacesARejectIfTheBrokerDoesNotShowWhetherItHasAGap() {
+        sendMalformedOrderAheadOfAGap();
+        venue.runForMs(1900);
+
+        assertThat(venue.listAllMessages())
+                .map(message -> getField(message, 35))
+                .containsExactly("A", "1", "j");
+    }
+
+    @Test
+    void storesTheResponseToAMalformedRequestThatCrossesTheLogoutOfADrain() {
+        int logoutSeqNum = getSeqNum(venue.drainPrimary(90));
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.broker.sendMessage("5", "58=Bye");
+
+        venue.logOn(BACKUP);
+        venue.broker.sendMessage("2", "7=" + (logoutSeqNum + 1) + "|16=0");
+
+        assertThat(venue.waitForMessage("35=j")).contains("|379=BAD|");
+    }
+
+    private void sendMalformedOrderAheadOfAGap() {
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(1);
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+    }
+
+    /** Returns the CumQty(14) of each report of the connection, all of which must be flagged as repeats. */
+    private List<String> listRepeatedQuantities() {
+        assertThat(venue.broker.listMessages("35=8")).allMatch(report -> report.contains("|97=Y|"));
+        return venue.broker.listMessages("35=8").stream()
+                .map(report -> getField(report, 14))
+                .toList();
+    }
+}
