@@ -2,22 +2,29 @@ package io.holdfast.node;
 
 import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import io.holdfast.config.Certificates;
 import io.holdfast.config.Metrics;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.exporter.common.PrometheusScrapeHandler;
+import io.prometheus.metrics.exporter.httpserver.HttpExchangeAdapter;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +39,17 @@ final class MonitoringServer implements AutoCloseable {
     private static final long LOGGED_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final PrometheusScrapeHandler scrapeHandler = new PrometheusScrapeHandler(registry);
+
+    /** Has a thread for each busy connection, so that a client that does not read delays no other. */
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("monitoring-", 0).daemon().factory());
+
     private final Clock clock;
     private final Certificates certificates;
     private final AtomicLong lastIterationNs;
     private volatile Metrics metrics = new Metrics();
-    private @Nullable HTTPServer server;
+    private @Nullable HttpServer server;
 
     /** {@code clock} is the event loop's, whose origin is its own. */
     MonitoringServer(Clock clock, Certificates certificates) {
@@ -48,9 +61,11 @@ final class MonitoringServer implements AutoCloseable {
     /** Call it before the first server starts, because the JDK reads these properties once. */
     static void limitConnections(int maxConnectionCount) {
         System.setProperty("jdk.httpserver.maxConnections", Integer.toString(maxConnectionCount));
-        // Scrapes fail while idle connections fill that limit, so those are closed after 5 s.
+        // Scrapes fail while idle connections fill that limit, so those are closed after 5 s, and so are those that do
+        // not read.
         System.setProperty("sun.net.httpserver.idleInterval", "5");
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
+        System.setProperty("sun.net.httpserver.maxRspTime", "5");
         System.setProperty("sun.net.httpserver.clockTick", "1000");
     }
 
@@ -60,12 +75,11 @@ final class MonitoringServer implements AutoCloseable {
             return;
         }
         try {
-            server = HTTPServer.builder()
-                    .hostname(host)
-                    .port(port)
-                    .registry(registry)
-                    .defaultHandler(this::handleProbe)
-                    .buildAndStart();
+            server = HttpServer.create(new InetSocketAddress(host, port), 0, "/", this::handleProbe);
+            server.createContext("/metrics", this::handleScrape);
+            server.setExecutor(executor);
+            // The server's own thread inherits the daemon status.
+            CompletableFuture.runAsync(server::start, executor).join();
         } catch (IOException e) {
             LOG.error("cannot serve metrics on {}:{}: {}", host, port, e.getMessage());
         }
@@ -90,10 +104,6 @@ final class MonitoringServer implements AutoCloseable {
         registry.register(allocation);
     }
 
-    long getLastIterationNs() {
-        return lastIterationNs.getOpaque();
-    }
-
     void recordIteration(long nowNs) {
         long gapNs = nowNs - lastIterationNs.getOpaque();
         lastIterationNs.setOpaque(nowNs);
@@ -105,8 +115,9 @@ final class MonitoringServer implements AutoCloseable {
     @Override
     public void close() {
         if (server != null) {
-            server.close();
+            server.stop(0);
         }
+        executor.shutdownNow();
     }
 
     private static CounterSnapshot createAllocationSnapshot(long threadId) {
@@ -118,6 +129,16 @@ final class MonitoringServer implements AutoCloseable {
                         .value((double) Math.max(0, byteCount))
                         .build())
                 .build();
+    }
+
+    /** The JDK frees a connection only if the failed write's exception reaches it, and the library's handler would catch that. */
+    private void handleScrape(HttpExchange exchange) throws IOException {
+        scrapeHandler.handleRequest(new HttpExchangeAdapter(exchange) {
+            @Override
+            public void handleException(IOException e) throws IOException {
+                throw e;
+            }
+        });
     }
 
     private void handleProbe(HttpExchange exchange) throws IOException {
@@ -150,7 +171,9 @@ final class MonitoringServer implements AutoCloseable {
         exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
         exchange.sendResponseHeaders(statusCode, hasBody ? body.length : -1);
         if (hasBody) {
-            exchange.getResponseBody().write(body);
+            try (OutputStream output = exchange.getResponseBody()) {
+                output.write(body);
+            }
         }
     }
 }

@@ -94,7 +94,7 @@ final class NodeRunner {
                                 shutDown(loop, node, exitCode);
                             },
                             "shutdown"));
-            SystemdWatchdog.startNotifying(server::getLastIterationNs);
+            SystemdWatchdog.startNotifying(loop::getOldestIterationNs);
             int status = runLoop(loop, node.agent(), server);
             failureExit.ifPresent(FailedRequestExit::restartIfDue);
             exitCode.complete(status);

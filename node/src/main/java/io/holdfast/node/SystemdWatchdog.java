@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Tells systemd that the node has started, and then that its event loop still runs. Only another process can end one that is
+ * Tells systemd that the node has started, and then that all of its event loops still run. Only another process can end one that is
  * stopped or stuck in the kernel. See journal/decisions/sites.md.
  */
 @SuppressWarnings("restricted")
@@ -23,7 +23,7 @@ final class SystemdWatchdog {
 
     private SystemdWatchdog() {}
 
-    /** Does nothing unless systemd expects notifications. {@code iterationTimeNs} changes with each iteration of the event loop. */
+    /** Does nothing unless systemd expects notifications. {@code iterationTimeNs} changes once every event loop has run. */
     static void startNotifying(LongSupplier iterationTimeNs) {
         if (System.getenv("NOTIFY_SOCKET") == null) {
             return;

@@ -7,21 +7,32 @@ import io.holdfast.config.Metrics;
 import io.holdfast.node.local.PortReservation;
 import io.holdfast.platform.Clock;
 import io.holdfast.protocol.sbe.NodeState;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MonitoringServerTest {
     private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(1);
+
+    private static final int MAX_CONNECTION_COUNT = 64;
+    private static final String SCRAPE_REQUEST = "GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
     @AutoClose
     private final PortReservation ports = PortReservation.reservePorts(1);
@@ -45,6 +56,11 @@ class MonitoringServerTest {
                     new Certificates.Validity(
                             Path.of("fix.p12"), Instant.EPOCH, Instant.EPOCH.plus(CERTIFICATE_LIFETIME)))));
     private volatile long nowNs;
+
+    @BeforeAll
+    static void limitConnections() {
+        MonitoringServer.limitConnections(MAX_CONNECTION_COUNT);
+    }
 
     @BeforeEach
     void startServer() {
@@ -131,10 +147,67 @@ class MonitoringServerTest {
         assertThat(fetchPath("/metrics").body()).contains("holdfast_node_state{state=\"leader\"} 1");
     }
 
+    @Test
+    void servesProbesAfterMoreAbortedScrapesThanConnections() throws Exception {
+        addLargeMetrics();
+        for (int index = 0; index < 2 * MAX_CONNECTION_COUNT; index++) {
+            try (Socket socket = startUnreadScrapes(1)) {
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+                socket.setSoLinger(true, 0);
+            }
+        }
+
+        assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void servesProbesWhileClientsDoNotReadTheirScrapes() throws Exception {
+        addLargeMetrics();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 16; index++) {
+                sockets.add(startUnreadScrapes(3));
+                assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');
+            }
+
+            assertThat(fetchPath("/health").statusCode()).isEqualTo(200);
+        } finally {
+            CloseHelper.closeAll(sockets);
+        }
+    }
+
+    @Test
+    void negotiatesOpenMetricsAndCompression() throws Exception {
+        assertThat(fetchPath("/metrics", "Accept", "application/openmetrics-text; version=1.0.0")
+                        .body())
+                .endsWith("# EOF\n");
+        assertThat(fetchPath("/metrics", "Accept-Encoding", "gzip").headers().firstValue("Content-Encoding"))
+                .contains("gzip");
+    }
+
+    /** A response is then longer than the kernel's buffers, so its write blocks. */
+    private void addLargeMetrics() {
+        metrics.addGauge("large", "Large.", "label", "x".repeat(5_000_000));
+    }
+
+    private Socket startUnreadScrapes(int scrapeCount) throws Exception {
+        Socket socket = new Socket();
+        socket.setReceiveBufferSize(4096);
+        socket.setSoTimeout(60_000);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        socket.getOutputStream().write(SCRAPE_REQUEST.repeat(scrapeCount).getBytes(StandardCharsets.US_ASCII));
+        return socket;
+    }
+
     private HttpResponse<String> fetchPath(String path) throws Exception {
+        return fetchPath(path, "Accept", "*/*");
+    }
+
+    private HttpResponse<String> fetchPath(String path, String headerName, String headerValue) throws Exception {
         try (HttpClient client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
             HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                    .header(headerName, headerValue)
                     .build();
             return client.send(request, HttpResponse.BodyHandlers.ofString());
         }

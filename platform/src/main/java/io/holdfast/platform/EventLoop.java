@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -62,6 +63,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     private final AtomicReference<@Nullable RuntimeException> failure;
     private final @Nullable EventLoop parent;
     private final List<EventLoop> children = new ArrayList<>();
+    private final AtomicLong lastIterationNs = new AtomicLong();
     private final List<Thread> childThreads = new ArrayList<>();
     private final Map<String, PeakDuration> childPeaks = new LinkedHashMap<>();
     private final LoopLease lease = new LoopLease();
@@ -116,6 +118,13 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
         }
     }
 
+    /** Returns when the loop that has waited longest, among this one and its children, last ran its agent. Any thread may call it. */
+    public long getOldestIterationNs() {
+        return children.stream()
+                .mapToLong(EventLoop::getOldestIterationNs)
+                .reduce(lastIterationNs.getOpaque(), Math::min);
+    }
+
     private void runIterations() {
         long timeoutMs = 0;
         long lastWorkNs = clock.getNanoTime();
@@ -160,6 +169,7 @@ public final class EventLoop implements Environment, Executor, AutoCloseable {
     }
 
     private int runAgent(long nowNs) {
+        lastIterationNs.setOpaque(nowNs);
         if (isWakeUpRequested) {
             isWakeUpRequested = false;
         }
