@@ -60,6 +60,11 @@ public final class PasswordHash {
         return verifyPassword(new UnsafeBuffer(bytes), 0, bytes.length);
     }
 
+    /** Returns a value by which a holder of this hash recognises it. It lacks the salt, so no password can be tested against it. */
+    public PasswordHash toFingerprint() {
+        return new PasswordHash(new byte[SALT_LENGTH], computeDigest(salt, digest));
+    }
+
     public String toText() {
         return "sha256:" + HexFormat.of().formatHex(salt) + ":" + HexFormat.of().formatHex(digest);
     }

@@ -15,6 +15,7 @@ import java.time.Month;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -40,6 +41,13 @@ final class RowWriter {
                     "(?=.*\\d)[\\d., /-]*(" + MONTH_NAMES + ")[\\d.,: /-]*"),
             Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
+    /** ASCII control characters, such as ESC, except those that a quoted cell carries as white space. */
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&[^\\t\\r\\n]]");
+
+    // Unicode's Control Pictures. A broker's text is ISO 8859-1, so it never has these itself.
+    private static final char NUL_PICTURE = '␀';
+    private static final char DELETE_PICTURE = '␡';
+
     private static final int ROWS_PER_ERROR_CHECK = 4096;
 
     enum Format {
@@ -51,6 +59,7 @@ final class RowWriter {
     private final PrintStream stream;
     private final JsonGenerator generator;
     private final Matcher interpretedText = INTERPRETED_TEXT.matcher("");
+    private final Matcher controlCharacter = CONTROL_CHARACTER.matcher("");
     private long rowCount;
 
     RowWriter(Format format, List<String> columns, PrintStream stream) {
@@ -99,6 +108,11 @@ final class RowWriter {
         Output.requireOpen(stream);
     }
 
+    private static String toControlPicture(MatchResult match) {
+        char character = match.group().charAt(0);
+        return Character.toString(character < ' ' ? NUL_PICTURE + character : DELETE_PICTURE);
+    }
+
     private void writeCells(Collection<? extends @Nullable Object> cells) throws IOException {
         generator.writeStartArray();
         for (Object cell : cells) {
@@ -108,7 +122,8 @@ final class RowWriter {
                 generator.writeString(cell.toString());
             } else {
                 String text = Objects.toString(cell, "");
-                generator.writeString(interpretedText.reset(text).matches() ? "'" + text : text);
+                String visibleText = controlCharacter.reset(text).replaceAll(RowWriter::toControlPicture);
+                generator.writeString(interpretedText.reset(text).matches() ? "'" + visibleText : visibleText);
             }
         }
         generator.writeEndArray();

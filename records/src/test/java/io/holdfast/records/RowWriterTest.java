@@ -48,6 +48,11 @@ class RowWriterTest {
     }
 
     @Test
+    void writesControlCharactersAsTheirPictures() throws IOException {
+        assertThat(readCsvCell("A\033[2K\0\7\177")).isEqualTo("A␛[2K␀␇␡");
+    }
+
+    @Test
     void quotesTextWithSeparatorOfOtherLocales() {
         assertThat(writeRows(RowWriter.Format.CSV, "a;=1")).contains("\"a;=1\",");
     }

@@ -77,6 +77,11 @@ public record DefinitionChanges(
         List<RowChange> rows = new ArrayList<>();
         for (SessionDefinition session : config.sessions()) {
             SessionDefinition committed = committedSessions.remove(session.senderCompId());
+            // A read-only operator is sent only the fingerprint of each hash.
+            if (committed != null
+                    && committed.passwordHash().equals(session.passwordHash().toFingerprint())) {
+                committed = committed.withAccess(committed.enabled(), session.passwordHash());
+            }
             if (!session.equals(committed)) {
                 rows.add(RowChange.ofSession(committed, session));
             }

@@ -1,11 +1,14 @@
 package io.holdfast.matcher.operator;
 
 import io.holdfast.admin.OperatorReplies;
+import io.holdfast.config.SessionDefinition;
 import io.holdfast.engine.DelayRecords;
 import io.holdfast.engine.Engine;
 import io.holdfast.engine.ReportConsumer;
 import io.holdfast.engine.session.SessionSummary;
+import io.holdfast.platform.link.Credential;
 import io.holdfast.platform.link.Link;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BookLevelEncoder;
 import io.holdfast.protocol.sbe.CommandOutcome;
@@ -54,7 +57,15 @@ final class Listings {
     }
 
     void listSessions(Link link, long commandId, long cursor) {
-        listDefinitions(link, commandId, cursor, engine.getSessions().getSessionCount(), this::encodeSessionInfo);
+        // The commands of an earlier release would take a fingerprint for another password.
+        boolean hidesHashes = link.getPeerCredential().role() == Credential.Role.READ_ONLY
+                && engine.getActiveVersion() >= ClusterVersion.V6;
+        listDefinitions(
+                link,
+                commandId,
+                cursor,
+                engine.getSessions().getSessionCount(),
+                sessionId -> encodeSessionInfo(sessionId, hidesHashes));
     }
 
     void listInstruments(Link link, long commandId, long cursor) {
@@ -198,9 +209,16 @@ final class Listings {
         return isUnknown;
     }
 
-    private int encodeSessionInfo(int sessionId) {
+    private int encodeSessionInfo(int sessionId, boolean hidesHash) {
         engine.getSessions().encodeSessionDefinition(sessionId, definition, 0);
         sessionDefinition.wrapAndApplyHeader(definition, 0, headerDecoder).wrapDefinition(defineSession);
+        if (hidesHash) {
+            SessionDefinition session = SessionDefinition.decodeMessage(defineSession, 0);
+            int length = session.withAccess(
+                            session.enabled(), session.passwordHash().toFingerprint())
+                    .encodeCommand(definition, 0);
+            defineSession.wrap(definition, 0, length);
+        }
         SessionSummary summary = engine.getSessions().getSessionSummary(sessionId);
         sessionInfo
                 .wrapAndApplyHeader(item, 0, headerEncoder)

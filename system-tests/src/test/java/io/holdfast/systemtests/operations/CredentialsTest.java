@@ -6,7 +6,10 @@ import static io.holdfast.systemtests.fixture.CommandRun.runInProcess;
 import static io.holdfast.systemtests.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.config.SessionDefinition;
+import io.holdfast.config.file.ClusterFile;
 import io.holdfast.control.CommandException;
+import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.node.local.Launcher;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.TestCluster;
@@ -79,6 +82,7 @@ class CredentialsTest {
                 .assertExitCode(0);
         runInProcess(cluster, "snapshot", "matcher-1", "--operator=alice").assertExitCode(0);
         runInProcess(cluster, "sessions", "list", "--operator=monitor").assertExitCode(0);
+        checkPasswordHashesAreHidden();
         assertThat(runInProcess(cluster, "close-day", "--operator=monitor").assertExitCode(REFUSED))
                 .contains("read-only");
         assertThat(runInProcess(cluster, "drain-gateway", "gateway-0", "--operator=monitor")
@@ -98,6 +102,23 @@ class CredentialsTest {
                         .replace("gateway-0,node", "other,operator"));
         assertThat(runFromOtherDirectory().assertExitCode(UNAVAILABLE))
                 .contains("does not accept this process's credential");
+    }
+
+    private void checkPasswordHashesAreHidden() {
+        ClusterFile file = cluster.getNodes().getClusterFile();
+        try (OperatorClient client =
+                new OperatorClient(file.config().withKeySource(file.keyFiles().withOperator("monitor")))) {
+            assertThat(client.listSessions())
+                    .map(session -> session.definition().passwordHash())
+                    .isNotEmpty()
+                    .doesNotContainAnyElementsOf(file.readDefinitions().sessions().stream()
+                            .map(SessionDefinition::passwordHash)
+                            .toList());
+        }
+        assertThat(runInProcess(cluster, "apply-config", "--dry-run", "--operator=monitor")
+                        .assertExitCode(0))
+                .isEqualTo(runInProcess(cluster, "apply-config", "--dry-run", "--operator=alice")
+                        .assertExitCode(0));
     }
 
     private void replaceKeys() throws IOException {
