@@ -9,6 +9,7 @@ static final String SNAPSHOT_SESSION = "SNAPSHOT";
 static final int HEADER_LENGTH = 8;
 static final int INSTRUMENT_DEFINED = 3;
 static final int ORDER_EXECUTED = 7;
+static final int HIDDEN_TRADE_EXECUTED = 9;
 static final int TRADE_CANCELLED = 10;
 static final int SNAPSHOT_STARTED = 12;
 
@@ -27,7 +28,7 @@ void main(String[] arguments) throws IOException, InterruptedException {
         System.err.println("usage: java FeedSubscriber.java FEEDS_CSV");
         System.exit(2);
     }
-    List<String> lines = Files.readAllLines(Path.of(arguments[0]));
+    List<String> lines = Files.readAllLines(Path.of(arguments[0])).stream().filter(line -> !line.isBlank()).toList();
     List<String> columns = List.of(lines.getFirst().split(","));
     for (int rowIndex = 1; ; ) {
         String[] cells = lines.get(rowIndex).split(",");
@@ -91,20 +92,24 @@ void handleMessage(byte[] bytes) {
             int symbolOffset = HEADER_LENGTH + blockLength;
             symbolsById.put(block.getInt(9), decodeText(bytes, symbolOffset + 1, bytes[symbolOffset]));
         }
-        case ORDER_EXECUTED ->
-            System.out.printf(
-                    Locale.ROOT,
-                    "%s %s: %d at %s, trade %d%n",
-                    Instant.EPOCH.plusNanos(block.getLong(0)),
-                    symbolsById.get(block.getInt(9)),
-                    block.getLong(30),
-                    BigDecimal.valueOf(block.getLong(54), 8).stripTrailingZeros().toPlainString(),
-                    block.getLong(46));
+        case ORDER_EXECUTED -> printTrade(block, block.getLong(46), block.getLong(54), block.getLong(30));
+        case HIDDEN_TRADE_EXECUTED -> printTrade(block, block.getLong(13), block.getLong(21), block.getLong(29));
         case TRADE_CANCELLED ->
             System.out.println(Instant.EPOCH.plusNanos(block.getLong(0)) + " " + symbolsById.get(block.getInt(9))
                     + ": cancelled trade " + block.getLong(13));
         default -> {}
     }
+}
+
+void printTrade(ByteBuffer block, long tradeId, long price, long quantity) {
+    System.out.printf(
+            Locale.ROOT,
+            "%s %s: %d at %s, trade %d%n",
+            Instant.EPOCH.plusNanos(block.getLong(0)),
+            symbolsById.get(block.getInt(9)),
+            quantity,
+            BigDecimal.valueOf(price, 8).stripTrailingZeros().toPlainString(),
+            tradeId);
 }
 
 static void sendPacket(Socket socket, char type, String payload) throws IOException {

@@ -23,6 +23,7 @@ public record FeedSettings(
         @Nullable SSLContext sslContext,
         Supplier<FeedSubscribers> subscribers,
         Duration sendingTimeTolerance,
+        int maxFailedLogonsPerMinute,
         long replayBytes,
         int ringBytes) {
     public static final long PRODUCTION_REPLAY_BYTES = 256L * 1024 * 1024;
@@ -32,11 +33,17 @@ public record FeedSettings(
 
     PortSettings createBinaryPort(DescriptorBudget budget) {
         return new PortSettings(
-                binaryAddress, sslContext, Math.min(MAX_BINARY_CONNECTION_COUNT, budget.descriptorCount() / 8));
+                binaryAddress,
+                sslContext,
+                Math.min(MAX_BINARY_CONNECTION_COUNT, budget.descriptorCount() / 8),
+                maxFailedLogonsPerMinute);
     }
 
     PortSettings createFixPort(DescriptorBudget budget) {
         return new PortSettings(
-                fixAddress, sslContext, Math.min(MAX_FIX_CONNECTION_COUNT, budget.descriptorCount() / 2));
+                fixAddress,
+                sslContext,
+                Math.min(MAX_FIX_CONNECTION_COUNT, budget.descriptorCount() / 2),
+                maxFailedLogonsPerMinute);
     }
 }

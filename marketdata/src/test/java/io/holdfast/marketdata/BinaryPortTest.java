@@ -175,6 +175,53 @@ class BinaryPortTest {
         receiveReportedBooks(earlySubscriber);
     }
 
+    @Test
+    void subscriberThatHoldsAllConnectionsLosesOneToAnother() throws IOException {
+        venue.learner.subscribers =
+                venue.learner.subscribers.withSubscriber("B", new Secret("SECOND"), new SplittableRandom(1));
+        NassauSubscriber oldest = logIn("", 1, recorder);
+        int acceptedCount = 1;
+        while (logIn("", 0, new RecordingSubscriber()).acceptedPosition != null) {
+            assertThat(++acceptedCount).isLessThanOrEqualTo(256);
+        }
+
+        try (NassauSubscriber other =
+                new NassauSubscriber(venue, "B", "SECOND", new FeedPosition("", 0), new RecordingSubscriber())) {
+            assertThat(other.acceptedPosition).isNotNull();
+            assertThat(logIn("", 0, new RecordingSubscriber()).acceptedPosition).isNull();
+            receiveReportedBooks(oldest);
+        }
+    }
+
+    @Test
+    void correctPasswordIsRejectedAfterTooManyFailedLogins() throws IOException {
+        for (int index = 0; index < TestLearner.MAX_FAILED_LOGONS_PER_MINUTE; index++) {
+            new NassauSubscriber(venue, "feed01", "WRONG", new FeedPosition("", 1), recorder).close();
+        }
+
+        assertThat(logIn("", 1, recorder).rejectCode).isEqualTo('A');
+    }
+
+    @Test
+    void snapshotIsCurrentWhileAnOlderOneIsBeingRead() throws IOException {
+        for (int index = 1; index <= 40_000; index++) {
+            venue.log.addOrder(0, "A", TestLog.BUY, 1 + index % 499, 5);
+            if (index % 100 == 0) {
+                venue.log.commitEntry();
+            }
+        }
+        venue.waitUntil(() -> venue.learner.getCounterValue("feed_messages") > 40_000 + 2L * TestLog.SYMBOLS.size());
+        logIn(SoupPackets.SNAPSHOT_SESSION, 1, new RecordingSubscriber());
+        long messageCount = venue.learner.getCounterValue("feed_messages");
+        venue.log.addOrder(0, "A", TestLog.BUY, 500, 5);
+        venue.log.commitEntry();
+        venue.waitUntil(() -> venue.learner.getCounterValue("feed_messages") > messageCount);
+
+        NassauSubscriber subscriber = logIn(SoupPackets.SNAPSHOT_SESSION, 1, recorder);
+        subscriber.receiveUntil(() -> subscriber.isSessionEnded);
+        assertThat(recorder.verifier.listOrders()).hasSize(40_001);
+    }
+
     private NassauSubscriber logIn(String session, long sequenceNumber, RecordingSubscriber target) throws IOException {
         NassauSubscriber subscriber = new NassauSubscriber(
                 venue,

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quickfix.ConfigError;
+import quickfix.DataDictionary;
 import quickfix.Message;
 
 /** The FIX port, with stock QuickFIX/J. */
@@ -82,6 +83,64 @@ class FixPortTest {
                 .isEqualTo(subscriber.listTrades("trades"));
         assertThat(subscriber.listTrades("best")).isEmpty();
         assertThat(subscriber.getLevels("trades")).isEmpty();
+    }
+
+    @Test
+    void eachOfSixteenDepthsGivesTheReportedLevelsAndFurtherOneIsRejected() throws ConfigError {
+        QuickFixSubscriber subscriber = logOn(0);
+        RandomFlow flow = new RandomFlow(venue.log, 7);
+        for (int depth = 1; depth <= 16; depth++) {
+            subscriber.sendMessage(createRequest("d" + depth, '1', depth, "01", TestLog.SYMBOLS));
+            flow.commitEntries(5);
+            venue.finishSweeps();
+        }
+        subscriber.sendMessage(createRequest("d17", '1', 17, "01", TestLog.SYMBOLS));
+        assertThat(waitForMessage(subscriber, "Y", 1)).contains("|262=d17|", "|281=5|");
+
+        subscriber.sendMessage(createRequest("d1", '2', 1, "01", TestLog.SYMBOLS));
+        subscriber.sendMessage(createRequest("d17", '1', 17, "01", TestLog.SYMBOLS));
+        for (int round = 0; round < 10; round++) {
+            flow.commitEntries(10);
+            venue.finishSweeps();
+            IntStream.rangeClosed(2, 17).forEach(depth -> waitForLevels(subscriber, "d" + depth, depth, "01"));
+        }
+    }
+
+    @Test
+    void venueDictionaryAcceptsEveryMessageOfTheFeed() throws Exception {
+        DataDictionary dictionary = new DataDictionary("../deploy/broker/holdfast-FIX44.xml");
+        venue.log.addOrder(0, "A", TestLog.BUY, 10, 5);
+        venue.finishSweeps();
+        QuickFixSubscriber subscriber = logOn(0);
+        Message request = createRequest("id", '1', 0, "012", FIRST_SYMBOL);
+        subscriber.sendMessage(request);
+        waitForLevels(subscriber, "id", 1, "01");
+        subscriber.sendMessage(request);
+        venue.log.addOrder(1, "A", TestLog.SELL, 10, 2);
+        venue.log.addInstrument("A", 1, true);
+        venue.finishSweeps();
+        venue.learner.isConnected = false;
+
+        dictionary.validate(new Message(request.toString(), dictionary));
+        for (String msgType : List.of("W", "X", "Y", "f", "B")) {
+            dictionary.validate(
+                    new Message(waitForMessage(subscriber, msgType, 1).replace('|', '\1'), dictionary));
+        }
+        assertThat(subscriber.listTrades("id")).hasSize(1);
+    }
+
+    @Test
+    void correctPasswordIsRefusedAfterTooManyFailedLogons() throws ConfigError, IOException {
+        for (int index = 0; index <= TestLearner.MAX_FAILED_LOGONS_PER_MINUTE; index++) {
+            try (Socket socket = new Socket(venue.feed.host(), venue.feed.fixPort())) {
+                boolean isLast = index == TestLearner.MAX_FAILED_LOGONS_PER_MINUTE;
+                writeMessage(socket, createLogon(isLast ? TestLog.PASSWORD : "wrong"), 1);
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+
+        venue.waitUntil(() -> venue.learner.getCounterValue("feed_fix_disconnects", "too_many_failed_logons") == 1);
+        logOn(1);
     }
 
     @Test
@@ -227,12 +286,8 @@ class FixPortTest {
         QuickFixSubscriber other = logOn(1);
         other.sendMessage(createRequest("id", '1', 0, "01", TestLog.SYMBOLS));
         String symbol = TestLog.SYMBOLS.getLast();
-        Message logon = new Message();
-        logon.getHeader().setString(35, "A");
-        Map.of(98, "0", 108, "120", 141, "Y", 553, TestLog.getSenderCompId(0), 554, TestLog.PASSWORD)
-                .forEach(logon::setString);
         try (Socket socket = new Socket(venue.feed.host(), venue.feed.fixPort())) {
-            writeMessage(socket, logon, 1);
+            writeMessage(socket, createLogon(TestLog.PASSWORD), 1);
             for (int seqNum = 2; seqNum < 200; seqNum++) {
                 writeMessage(socket, createRequest("id" + seqNum, '1', 0, "2", List.of(symbol)), seqNum);
             }
@@ -247,6 +302,14 @@ class FixPortTest {
         venue.finishSweeps();
         waitForLevels(other, "id", Integer.MAX_VALUE, "01");
         assertThat(other.listMessages("A")).hasSize(1);
+    }
+
+    private static Message createLogon(String password) {
+        Message logon = new Message();
+        logon.getHeader().setString(35, "A");
+        Map.of(98, "0", 108, "120", 141, "Y", 553, TestLog.getSenderCompId(0), 554, password)
+                .forEach(logon::setString);
+        return logon;
     }
 
     private static void writeMessage(Socket socket, Message message, int seqNum) throws IOException {

@@ -26,6 +26,7 @@ import org.agrona.ExpandableArrayBuffer;
 final class TestLearner implements Agent {
     static final String USERNAME = "FEED01";
     static final Secret PASSWORD = new Secret("ABCDE12345");
+    static final int MAX_FAILED_LOGONS_PER_MINUTE = 20;
 
     final ReportedBooks reportedBooks = new ReportedBooks();
     final Metrics metrics = new Metrics();
@@ -58,6 +59,7 @@ final class TestLearner implements Agent {
                         sslContext,
                         () -> subscribers,
                         Duration.ofMinutes(2),
+                        MAX_FAILED_LOGONS_PER_MINUTE,
                         replayBytes,
                         ringBytes),
                 metrics);

@@ -34,6 +34,9 @@ final class BookView implements FeedClient.Listener, LevelBooks.Listener {
     private String lastFailure = "no learner has responded";
     private boolean isBetweenBatches;
 
+    /** The snapshot may be old, so the books are current only after the replay behind it. */
+    private boolean hasReplayEnded;
+
     BookView(String symbol, int levelCount) {
         this.symbol = symbol;
         this.levelCount = levelCount;
@@ -44,6 +47,7 @@ final class BookView implements FeedClient.Listener, LevelBooks.Listener {
         if (FeedMessages.getTemplateId(buffer, offset) == SnapshotStartedDecoder.TEMPLATE_ID) {
             books.clearBooks();
             trades.clear();
+            hasReplayEnded = false;
         }
         applyMessage(buffer, offset);
     }
@@ -56,6 +60,11 @@ final class BookView implements FeedClient.Listener, LevelBooks.Listener {
     @Override
     public void onFollowing(FeedEntry feed) {
         followedFeed = feed;
+    }
+
+    @Override
+    public void onHeartbeat() {
+        hasReplayEnded = true;
     }
 
     @Override
@@ -87,7 +96,10 @@ final class BookView implements FeedClient.Listener, LevelBooks.Listener {
     /** Returns why the view is not live, or null. */
     @Nullable
     String findFailure() {
-        return followedFeed == null ? lastFailure : null;
+        if (followedFeed == null) {
+            return lastFailure;
+        }
+        return hasReplayEnded ? null : followedFeed.name() + ": the replay has not ended";
     }
 
     boolean isBetweenBatches() {

@@ -158,20 +158,28 @@ public final class FixWriter {
         return length;
     }
 
-    /** Like {@link #finish}, with the first {@code fieldsLength} bytes of {@code fields} at the end of the body. They have no limit. */
-    public int finishWithFields(DirectBuffer fields, int fieldsLength) {
+    /**
+     * Like {@link #finish}, for a message whose body continues with {@code fieldsLength} bytes, which have no limit. The caller
+     * writes those, and then calls {@link #encodeTrailer}.
+     */
+    public int finishHead(int fieldsLength) {
         int messageOffset = encodeFirstFields(position - BODY_OFFSET + fieldsLength);
-        int stagedLength = position - messageOffset;
-        int checksum = Bytes.computeChecksum(stagingBuffer, messageOffset, position)
-                + Bytes.computeChecksum(fields, 0, fieldsLength);
-        Bytes.putWord(bytes, position - 1, Bytes.encodeTrailer(checksum & 0xFF));
-        targetBuffer.putBytes(targetOffset, bytes, messageOffset, stagedLength);
-        targetBuffer.putBytes(targetOffset + stagedLength, fields, 0, fieldsLength);
-        targetBuffer.putBytes(targetOffset + stagedLength + fieldsLength, bytes, position, FixFramer.TRAILER_LENGTH);
-        return stagedLength + fieldsLength + FixFramer.TRAILER_LENGTH;
+        targetBuffer.putBytes(targetOffset, bytes, messageOffset, position - messageOffset);
+        return position - messageOffset;
     }
 
-    /** Starts fields that belong to no message yet, so that many messages can share them through {@link #finishWithFields}. */
+    /** Writes CheckSum(10), and returns its length. {@code checksum} is the sum of {@link #computeChecksum} over the message's parts. */
+    public int encodeTrailer(MutableDirectBuffer buffer, int offset, int checksum) {
+        Bytes.putWord(bytes, BODY_OFFSET - 1, Bytes.encodeTrailer(checksum & 0xFF));
+        buffer.putBytes(offset, bytes, BODY_OFFSET, FixFramer.TRAILER_LENGTH);
+        return FixFramer.TRAILER_LENGTH;
+    }
+
+    public static int computeChecksum(DirectBuffer buffer, int offset, int length) {
+        return Bytes.computeChecksum(buffer, offset, offset + length);
+    }
+
+    /** Starts fields that belong to no message yet, so that many messages can share them through {@link #finishHead}. */
     public void beginFields() {
         position = BODY_OFFSET;
     }

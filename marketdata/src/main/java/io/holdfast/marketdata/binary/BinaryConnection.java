@@ -25,7 +25,8 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
 
     private static final DirectBuffer HEARTBEAT = SoupPackets.encodePacket(SoupPackets.SERVER_HEARTBEAT, "");
 
-    private final SubscriberSocket socket;
+    final SubscriberSocket socket;
+
     private final Clock clock;
     private @Nullable LoginRequest login;
     private long loginTimeNs;
@@ -33,6 +34,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     private @Nullable SnapshotSender snapshotSender;
     private long lastOutputNs;
     private boolean hasStaleNotice;
+    private boolean hasSentStatus;
 
     BinaryConnection(SubscriberSocket socket, Clock clock) {
         this.socket = socket;
@@ -61,6 +63,11 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
         return socket.isOpen() && !socket.isLoggedIn() ? login : null;
     }
 
+    /** Requires a Login Request. The letter case of its username does not matter. */
+    String getSubscriberName() {
+        return FeedSubscribers.normalizeCase(Objects.requireNonNull(login).username());
+    }
+
     long getLoginTimeNs() {
         return loginTimeNs;
     }
@@ -81,9 +88,9 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
         snapshotSender = new SnapshotSender(snapshot, socket, encoderWorker);
     }
 
-    void rejectCredentials() {
+    void rejectCredentials(CloseReason reason) {
         queuePacket(SoupPackets.LOGIN_REJECTED, SoupPackets.NOT_AUTHORIZED);
-        socket.closeAfterOutput(CloseReason.BAD_CREDENTIALS);
+        socket.closeAfterOutput(reason);
     }
 
     void rejectPosition() {
@@ -95,6 +102,11 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     void refuseAsStale() {
         queuePacket(SoupPackets.DEBUG, SoupPackets.STALE_NOTICE);
         socket.closeAfterOutput(CloseReason.FEED_UNAVAILABLE);
+    }
+
+    void refuseAsExcess() {
+        queuePacket(SoupPackets.DEBUG, CloseReason.TOO_MANY_CONNECTIONS.name());
+        socket.closeAfterOutput(CloseReason.TOO_MANY_CONNECTIONS);
     }
 
     void closeIfLoggedIn(CloseReason reason) {
@@ -112,8 +124,13 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     /** Returns whether it has written messages. */
     boolean sendFeed(boolean isCurrent, long nowNs) {
         socket.flushOutput();
+        if (!socket.isOpen()) {
+            // The socket may linger, and must not retain a copy of the orders or of a closed feed session meanwhile.
+            snapshotSender = null;
+            feedCursor = null;
+        }
         ReplayBuffer.Cursor cursor = feedCursor;
-        if (cursor == null || !socket.isOpen()) {
+        if (cursor == null) {
             return false;
         }
         if (cursor.isOverwritten()) {
@@ -137,13 +154,14 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
         return snapshotSender != null && snapshotSender.sendChunk();
     }
 
-    /** A stale feed sends its notice in place of each heartbeat. A change is sent at once. */
+    /** A stale feed sends its notice in place of each heartbeat. A change is sent at once, and so is the first status, which marks the end of the replay. */
     private void sendStatus(boolean isCurrent, long nowNs) {
-        if (hasStaleNotice == isCurrent || nowNs - lastOutputNs >= HEARTBEAT_INTERVAL_NS) {
+        if (!hasSentStatus || hasStaleNotice == isCurrent || nowNs - lastOutputNs >= HEARTBEAT_INTERVAL_NS) {
             socket.queueOutput(
                     isCurrent ? HEARTBEAT : SoupPackets.encodePacket(SoupPackets.DEBUG, SoupPackets.STALE_NOTICE));
             socket.flushOutput();
             hasStaleNotice = !isCurrent;
+            hasSentStatus = true;
             lastOutputNs = nowNs;
         }
     }
@@ -159,7 +177,7 @@ final class BinaryConnection implements SubscriberSocket.InputHandler {
     }
 
     private void acceptLogin(FeedPosition position) {
-        socket.setLoggedIn(Objects.requireNonNull(login).username());
+        socket.setLoggedIn(getSubscriberName());
         queuePacket(SoupPackets.LOGIN_ACCEPTED, position.toPayload());
         lastOutputNs = clock.getNanoTime();
     }

@@ -14,7 +14,10 @@ import io.holdfast.platform.Agent;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Worker;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -26,6 +29,7 @@ public final class BinaryServer implements Agent {
     private static final long LOGIN_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_INBOUND_PACKET_LENGTH = 1024;
+    private static final int MAX_UNSHARED_SNAPSHOT_COUNT = 2;
 
     private final long replayBytes;
     private final Supplier<FeedSubscribers> subscriberSource;
@@ -108,12 +112,20 @@ public final class BinaryServer implements Agent {
     private void handleLogin(BinaryConnection connection, LoginRequest login, long nowNs) {
         boolean mayWait = nowNs - connection.getLoginTimeNs() < LOGIN_WAIT_NS;
         ReplayBuffer buffer = replayBuffer;
-        if (!subscribers.verifyLogin(login.username(), login.password())) {
-            connection.rejectCredentials();
+        CloseReason failure = subscribers.hasSubscriber(login.username())
+                ? port.findCredentialFailure(
+                        connection.socket,
+                        connection.getSubscriberName(),
+                        () -> subscribers.verifyLogin(login.username(), login.password()))
+                : CloseReason.BAD_CREDENTIALS;
+        if (failure != null) {
+            connection.rejectCredentials(failure);
         } else if (buffer == null || availability != Availability.CURRENT) {
             if (!mayWait || availability == Availability.UNAVAILABLE) {
                 connection.refuseAsStale();
             }
+        } else if (!port.tryReserveConnection(connection.getSubscriberName())) {
+            connection.refuseAsExcess();
         } else if (login.position().session().equals(SoupPackets.SNAPSHOT_SESSION)) {
             BookSnapshot snapshot = findOrCaptureSnapshot(buffer);
             if (snapshot != null) {
@@ -140,20 +152,26 @@ public final class BinaryServer implements Agent {
     }
 
     /**
-     * A snapshot can come to hold a copy of every order. Readers share one while the replay buffer has ample room behind it, and
-     * lose it once they could not continue from it, so at most three exist.
+     * A snapshot can come to hold a copy of every order. Once {@link #MAX_UNSHARED_SNAPSHOT_COUNT} exist, readers share the newest
+     * while the replay buffer has ample room behind it, and lose theirs once they could not continue from it, so at most four exist.
      */
     private @Nullable BookSnapshot findOrCaptureSnapshot(ReplayBuffer buffer) {
+        NavigableMap<Long, BookSnapshot> snapshotsByNumber = new TreeMap<>();
         for (BinaryConnection connection : connections) {
             BookSnapshot snapshot = connection.getSnapshot();
-            if (snapshot != null && buffer.isInNewerHalf(snapshot.getNextSequenceNumber())) {
-                return snapshot;
-            }
             if (snapshot != null && snapshot.getNextSequenceNumber() < buffer.getFirstSequenceNumber()) {
                 connection.closeIfLoggedIn(CloseReason.SLOW_READER);
+            } else if (snapshot != null) {
+                snapshotsByNumber.put(snapshot.getNextSequenceNumber(), snapshot);
             }
         }
-        return snapshotSource.get();
+        Map.Entry<Long, BookSnapshot> newest = snapshotsByNumber.lastEntry();
+        boolean mustShare = snapshotsByNumber.size() >= MAX_UNSHARED_SNAPSHOT_COUNT;
+        return newest != null
+                        && (newest.getKey() == buffer.getNextSequenceNumber()
+                                || (mustShare && buffer.isInNewerHalf(newest.getKey())))
+                ? newest.getValue()
+                : snapshotSource.get();
     }
 
     /** Serves the readers in turn, one in each iteration, so that their number does not delay the live feed. */

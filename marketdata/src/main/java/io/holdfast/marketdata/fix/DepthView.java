@@ -1,52 +1,62 @@
 package io.holdfast.marketdata.fix;
 
-import io.holdfast.fix.codec.FixWriter;
-import io.holdfast.marketdata.sbe.Side;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One instrument at one MarketDepth(264). Its changes are encoded once for all of its subscriptions. */
 final class DepthView {
     final InstrumentChannel channel;
+
+    /** See {@link MarketDataRequest#getViewDepth}. */
     final int depth;
-    final List<Subscription> subscriptions = new ArrayList<>();
 
-    private final LevelDiff bids;
-    private final LevelDiff offers;
+    final Set<Subscription> subscriptions = new LinkedHashSet<>();
 
-    DepthView(InstrumentChannel channel, int depth, FixWriter writer) {
+    // Both are null until a subscription needs them in the current refresh.
+    private LevelDiff.@Nullable Changes bids;
+    private LevelDiff.@Nullable Changes offers;
+
+    DepthView(InstrumentChannel channel, int depth) {
         this.channel = channel;
         this.depth = depth;
-        bids = LevelDiff.createDiff(channel.book, Side.BUY, depth, writer);
-        offers = LevelDiff.createDiff(channel.book, Side.SELL, depth, writer);
     }
 
-    void onLevelChanged(Side side, long price, long previousQuantity) {
-        (side == Side.BUY ? bids : offers).onLevelChanged(price, previousQuantity);
+    /** Tells whether the current refresh may have entries for its subscriptions. */
+    boolean hasChanges() {
+        return depth != MarketDataRequest.INDICATIONS_ONLY
+                && (channel.refreshTrades.entryCount > 0
+                        || channel.bids.hasChanges(depth)
+                        || channel.offers.hasChanges(depth));
     }
 
-    void encodeChanges() {
-        bids.encodeChanges();
-        offers.encodeChanges();
-    }
-
-    /** The deletions of both sides come first, so the book is not crossed even between two entries. */
-    void copyChanges(MarketDataRequest request, EntryBuffer target) {
-        copyIfRequested(request.hasTrades(), channel.trades, target);
-        copyIfRequested(request.hasBids(), bids.deletions, target);
-        copyIfRequested(request.hasOffers(), offers.deletions, target);
-        copyIfRequested(request.hasBids(), bids.updates, target);
-        copyIfRequested(request.hasOffers(), offers.updates, target);
+    /**
+     * Appends to {@code parts}, and returns the length appended. The deletions of both sides come first, so the book is not
+     * crossed even between two entries.
+     */
+    int collectChanges(MarketDataRequest request, List<SharedEntries> parts) {
+        if (bids == null || offers == null) {
+            bids = channel.bids.encodeChanges(depth);
+            offers = channel.offers.encodeChanges(depth);
+        }
+        return addIfRequested(request.hasTrades(), channel.refreshTrades, parts)
+                + addIfRequested(request.hasBids(), bids.deletions(), parts)
+                + addIfRequested(request.hasOffers(), offers.deletions(), parts)
+                + addIfRequested(request.hasBids(), bids.updates(), parts)
+                + addIfRequested(request.hasOffers(), offers.updates(), parts);
     }
 
     void clearChanges() {
-        bids.clearChanges();
-        offers.clearChanges();
+        bids = null;
+        offers = null;
     }
 
-    private static void copyIfRequested(boolean isRequested, EntryBuffer source, EntryBuffer target) {
-        if (isRequested && source.getEntryCount() > 0) {
-            target.addEntries(source);
+    private static int addIfRequested(boolean isRequested, SharedEntries entries, List<SharedEntries> parts) {
+        if (!isRequested || entries.entryCount == 0) {
+            return 0;
         }
+        parts.add(entries);
+        return entries.getLength();
     }
 }

@@ -4,7 +4,7 @@ import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.fix.codec.Tags;
 import io.holdfast.marketdata.book.LevelBook;
 import io.holdfast.marketdata.sbe.Side;
-import org.agrona.DirectBuffer;
+import java.util.Arrays;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Encoded entries of the group NoMDEntries(268). */
@@ -34,10 +34,6 @@ final class EntryBuffer {
         this.writer = writer;
     }
 
-    DirectBuffer getBytes() {
-        return bytes;
-    }
-
     int getLength() {
         return length;
     }
@@ -50,6 +46,13 @@ final class EntryBuffer {
         writer.beginFields();
         writer.putChar(Tags.MD_ENTRY_TYPE, side == Side.BUY ? BID : OFFER);
         putPriceAndSize(price, quantity);
+        finishEntry();
+    }
+
+    void addSnapshotIndication(LevelBook book) {
+        writer.beginFields();
+        writer.putChar(Tags.MD_ENTRY_TYPE, INDICATION);
+        putPriceAndSize(book.getIndicativePrice(), book.getIndicativeVolume());
         finishEntry();
     }
 
@@ -84,18 +87,18 @@ final class EntryBuffer {
         finishEntry();
     }
 
-    void addEntries(EntryBuffer source) {
-        bytes.putBytes(length, source.bytes, 0, source.length);
-        length += source.length;
-        entryCount += source.entryCount;
-    }
-
-    void clearEntries() {
+    /** Returns the entries, and leaves the buffer empty. */
+    SharedEntries takeEntries() {
+        if (entryCount == 0) {
+            return SharedEntries.NONE;
+        }
+        SharedEntries entries = new SharedEntries(Arrays.copyOf(bytes.byteArray(), length), entryCount);
         if (bytes.capacity() > MAX_RETAINED_CAPACITY) {
             bytes = new ExpandableArrayBuffer();
         }
         length = 0;
         entryCount = 0;
+        return entries;
     }
 
     private void putPriceAndSize(long price, long quantity) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves price levels and trades over FIX, from the messages of the order-by-order feed. It has an event loop of its own. */
 public final class FixServer implements Agent {
-    /** Above this sum of all backlogs, the subscriber with the largest is disconnected. */
+    /** Above this sum of all sockets' output buffers, the subscriber with the largest is disconnected. */
     private static final long MAX_TOTAL_BACKLOG_BYTES = 256L * 1024 * 1024;
 
     /** Bounds the work of one iteration for snapshots, in levels. */
@@ -43,6 +43,7 @@ public final class FixServer implements Agent {
     private final SessionRules rules;
     private final FixWriter writer = new FixWriter();
     private final LogonAuthenticator authenticator = new LogonAuthenticator();
+    private final OutputScheduler scheduler = new OutputScheduler();
     private final LevelPublisher publisher;
     private final SubscriberPort<FixConnection> port;
     private final List<SubscriberSession> sessions = new ArrayList<>();
@@ -56,7 +57,7 @@ public final class FixServer implements Agent {
         this.environment = environment;
         clock = environment.getClock();
         rules = new SessionRules(sendingTimeTolerance.toNanos());
-        publisher = new LevelPublisher(clock, writer);
+        publisher = new LevelPublisher(clock, writer, scheduler);
         FixMessage message = new FixMessage();
         Logons logons = new Logons();
         port = new SubscriberPort<>(
@@ -112,13 +113,14 @@ public final class FixServer implements Agent {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
             runTimers(nowNs);
         }
+        int writtenBytes = scheduler.writeMessages();
         flushConnections();
         // QuickFIX/J tries its next address only after a failed connection attempt.
         port.setListening(availability != Availability.UNAVAILABLE, nowNs);
         if (publisher.isBetweenBatches() && publisher.hasChanges()) {
             environment.requestWakeUp(publisher.getNextRefreshNs());
         }
-        int workCount = SNAPSHOT_BUDGET - snapshotBudget;
+        int workCount = SNAPSHOT_BUDGET - snapshotBudget + Integer.signum(writtenBytes);
         snapshotBudget = SNAPSHOT_BUDGET;
         return workCount;
     }
@@ -170,10 +172,9 @@ public final class FixServer implements Agent {
             if (slowest == null || socket.getQueuedBytes() > slowest.getQueuedBytes()) {
                 slowest = socket;
             }
-            if (totalBacklogBytes > MAX_TOTAL_BACKLOG_BYTES) {
-                totalBacklogBytes -= slowest.getQueuedBytes();
-                slowest.closeNow(CloseReason.SLOW_READER);
-            }
+        }
+        if (slowest != null && totalBacklogBytes > MAX_TOTAL_BACKLOG_BYTES) {
+            slowest.closeNow(CloseReason.SLOW_READER);
         }
     }
 
@@ -189,9 +190,15 @@ public final class FixServer implements Agent {
 
         @Override
         public @Nullable SubscriberSession handleLogon(SubscriberSocket socket, FixMessage logon) {
-            SessionDefinition definition = authenticator.authenticateLogon(logon);
+            SessionDefinition definition = authenticator.findSession(logon);
             if (definition == null) {
                 socket.closeNow(CloseReason.BAD_CREDENTIALS);
+                return null;
+            }
+            CloseReason failure = port.findCredentialFailure(
+                    socket, definition.senderCompId(), () -> LogonAuthenticator.hasCredentials(logon, definition));
+            if (failure != null) {
+                socket.closeNow(failure);
                 return null;
             }
             SubscriberSession previous = sessionsByCompId.get(definition.senderCompId());
@@ -199,9 +206,13 @@ public final class FixServer implements Agent {
                 socket.closeNow(CloseReason.ALREADY_LOGGED_ON);
                 return null;
             }
+            if (!socket.isLoggedIn() && !port.tryReserveConnection(definition.senderCompId())) {
+                socket.closeNow(CloseReason.TOO_MANY_CONNECTIONS);
+                return null;
+            }
             socket.setLoggedIn(definition.senderCompId());
             SubscriberSession session = new SubscriberSession(
-                    socket, definition, decodeLogon(logon, definition), rules, writer, publisher, clock);
+                    socket, definition, decodeLogon(logon, definition), rules, writer, publisher, scheduler, clock);
             sessions.add(session);
             sessionsByCompId.put(definition.senderCompId(), session);
             session.answerLogon();

@@ -1,6 +1,5 @@
 package io.holdfast.marketdata.fix;
 
-import io.holdfast.fix.codec.FixWriter;
 import io.holdfast.marketdata.book.BookSide;
 import io.holdfast.marketdata.book.LevelBook;
 import io.holdfast.marketdata.sbe.Side;
@@ -8,45 +7,120 @@ import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongLongConsumer;
 
-/** Finds the entries that take one side of a book from its last published levels to its present ones. */
-abstract sealed class LevelDiff {
-    final EntryBuffer deletions;
+/**
+ * Finds the entries that take one side of a book from its last published levels to its present ones, at any depth. For all
+ * levels it tracks the changed ones, so that its work does not grow with the book. The other depths share one copy of the best
+ * levels.
+ */
+final class LevelDiff {
+    private static final long UNCHANGED = -1;
 
-    /** The new and the changed levels. */
-    final EntryBuffer updates;
-
-    final BookSide levels;
+    /** {@code updates} has the new and the changed levels. */
+    record Changes(SharedEntries deletions, SharedEntries updates) {
+        static final Changes NONE = new Changes(SharedEntries.NONE, SharedEntries.NONE);
+    }
 
     private final String symbol;
     private final Side side;
+    private final BookSide levels;
+    private final EntryBuffer deletions;
+    private final EntryBuffer updates;
+    private final LongArrayList changedPrices = new LongArrayList();
+    private final Long2LongHashMap publishedQuantities = new Long2LongHashMap(UNCHANGED);
+    private final LongLongConsumer appendLevel = this::appendLevel;
+    private boolean hasAllLevels;
+    private int maxPartialDepth;
 
-    private LevelDiff(LevelBook book, Side side, FixWriter writer) {
+    // Each has a price and a quantity for every level, best first.
+    private LongArrayList published = new LongArrayList();
+    private LongArrayList present = new LongArrayList();
+
+    /** The count of best levels that the current refresh leaves as they are, or Integer.MAX_VALUE if it leaves the whole copy. */
+    private int unchangedDepth;
+
+    LevelDiff(LevelBook book, Side side, EntryBuffer deletions, EntryBuffer updates) {
         this.side = side;
+        this.deletions = deletions;
+        this.updates = updates;
         symbol = book.getSymbol();
         levels = book.getSide(side);
-        deletions = new EntryBuffer(writer);
-        updates = new EntryBuffer(writer);
     }
 
-    /** The present levels count as published. */
-    static LevelDiff createDiff(LevelBook book, Side side, int depth, FixWriter writer) {
-        return depth == MarketDataRequest.ALL_LEVELS
-                ? new AllLevels(book, side, writer)
-                : new BestLevels(book, side, depth, writer);
+    /** If {@code newPartialDepth} is greater than before, the present levels count as published. */
+    void setDepths(int newPartialDepth, boolean newHasAllLevels) {
+        if (newPartialDepth > maxPartialDepth) {
+            present.clear();
+            levels.forEachLevel(newPartialDepth, appendLevel);
+        }
+        maxPartialDepth = newPartialDepth;
+        hasAllLevels = newHasAllLevels;
     }
 
-    void onLevelChanged(long price, long previousQuantity) {}
+    void onLevelChanged(long price, long previousQuantity) {
+        if (hasAllLevels && publishedQuantities.putIfAbsent(price, previousQuantity) == UNCHANGED) {
+            changedPrices.addLong(price);
+        }
+    }
 
-    /** Appends to {@link #deletions} and {@link #updates}. */
-    abstract void encodeChanges();
+    void beginRefresh() {
+        LongArrayList spare = published;
+        published = present;
+        present = spare;
+        present.clear();
+        levels.forEachLevel(maxPartialDepth, appendLevel);
+        int index = 0;
+        while (index < Math.min(published.size(), present.size())
+                && published.getLong(index) == present.getLong(index)) {
+            index++;
+        }
+        unchangedDepth = index == published.size() && index == present.size() ? Integer.MAX_VALUE : index / 2;
+    }
 
-    final void clearChanges() {
-        deletions.clearEntries();
-        updates.clearEntries();
+    boolean hasChanges(int depth) {
+        return depth == MarketDataRequest.ALL_LEVELS ? !changedPrices.isEmpty() : depth > unchangedDepth;
+    }
+
+    Changes encodeChanges(int depth) {
+        if (!hasChanges(depth)) {
+            return Changes.NONE;
+        }
+        if (depth == MarketDataRequest.ALL_LEVELS) {
+            for (int index = 0; index < changedPrices.size(); index++) {
+                long price = changedPrices.getLong(index);
+                encodeChange(price, publishedQuantities.get(price), levels.getQuantity(price));
+            }
+        } else {
+            encodeBestLevels(Math.min(published.size(), 2 * depth), Math.min(present.size(), 2 * depth));
+        }
+        return new Changes(deletions.takeEntries(), updates.takeEntries());
+    }
+
+    void endRefresh() {
+        for (int index = 0; index < changedPrices.size(); index++) {
+            publishedQuantities.remove(changedPrices.getLong(index));
+        }
+        changedPrices.clear();
+    }
+
+    /** A level that leaves the best ones is deleted, and one that enters them is new. The end of a list is worse than any price. */
+    private void encodeBestLevels(int oldLimit, int newLimit) {
+        for (int oldIndex = 2 * unchangedDepth, newIndex = oldIndex; oldIndex < oldLimit || newIndex < newLimit; ) {
+            int comparison = oldIndex < oldLimit && newIndex < newLimit
+                    ? levels.comparePrices(published.getLong(oldIndex), present.getLong(newIndex))
+                    : Boolean.compare(oldIndex == oldLimit, newIndex == newLimit);
+            boolean isPublished = comparison <= 0;
+            boolean isPresent = comparison >= 0;
+            encodeChange(
+                    isPublished ? published.getLong(oldIndex) : present.getLong(newIndex),
+                    isPublished ? published.getLong(oldIndex + 1) : 0,
+                    isPresent ? present.getLong(newIndex + 1) : 0);
+            oldIndex += isPublished ? 2 : 0;
+            newIndex += isPresent ? 2 : 0;
+        }
     }
 
     /** A quantity of 0 stands for an absent level. */
-    final void encodeChange(long price, long publishedQuantity, long quantity) {
+    private void encodeChange(long price, long publishedQuantity, long quantity) {
         if (quantity == publishedQuantity) {
             return;
         }
@@ -58,82 +132,8 @@ abstract sealed class LevelDiff {
         }
     }
 
-    /** Tracks the changed levels, so that its work does not grow with the book. */
-    private static final class AllLevels extends LevelDiff {
-        private static final long UNCHANGED = -1;
-
-        private final LongArrayList changedPrices = new LongArrayList();
-        private final Long2LongHashMap publishedQuantities = new Long2LongHashMap(UNCHANGED);
-
-        AllLevels(LevelBook book, Side side, FixWriter writer) {
-            super(book, side, writer);
-        }
-
-        @Override
-        void onLevelChanged(long price, long previousQuantity) {
-            if (publishedQuantities.putIfAbsent(price, previousQuantity) == UNCHANGED) {
-                changedPrices.addLong(price);
-            }
-        }
-
-        @Override
-        void encodeChanges() {
-            for (int index = 0; index < changedPrices.size(); index++) {
-                long price = changedPrices.getLong(index);
-                encodeChange(price, publishedQuantities.remove(price), levels.getQuantity(price));
-            }
-            changedPrices.clear();
-        }
-    }
-
-    /** Compares the best levels with a copy. A level that leaves them is deleted, and one that enters them is new. */
-    private static final class BestLevels extends LevelDiff {
-        private final int depth;
-        private final LongLongConsumer appendLevel = this::appendLevel;
-
-        // Each has a price and a quantity for every level, best first.
-        private LongArrayList published = new LongArrayList();
-        private LongArrayList present = new LongArrayList();
-
-        BestLevels(LevelBook book, Side side, int depth, FixWriter writer) {
-            super(book, side, writer);
-            this.depth = depth;
-            levels.forEachLevel(depth, appendLevel);
-        }
-
-        @Override
-        void encodeChanges() {
-            LongArrayList spare = published;
-            published = present;
-            present = spare;
-            present.clear();
-            levels.forEachLevel(depth, appendLevel);
-            for (int oldIndex = 0, newIndex = 0; oldIndex < published.size() || newIndex < present.size(); ) {
-                int comparison = compareLevels(oldIndex, newIndex);
-                boolean isPublished = comparison <= 0;
-                boolean isPresent = comparison >= 0;
-                encodeChange(
-                        isPublished ? published.getLong(oldIndex) : present.getLong(newIndex),
-                        isPublished ? published.getLong(oldIndex + 1) : 0,
-                        isPresent ? present.getLong(newIndex + 1) : 0);
-                oldIndex += isPublished ? 2 : 0;
-                newIndex += isPresent ? 2 : 0;
-            }
-        }
-
-        /** The end of a list is worse than any price. */
-        private int compareLevels(int oldIndex, int newIndex) {
-            if (oldIndex == published.size()) {
-                return 1;
-            }
-            return newIndex == present.size()
-                    ? -1
-                    : levels.comparePrices(published.getLong(oldIndex), present.getLong(newIndex));
-        }
-
-        private void appendLevel(long price, long quantity) {
-            present.addLong(price);
-            present.addLong(quantity);
-        }
+    private void appendLevel(long price, long quantity) {
+        present.addLong(price);
+        present.addLong(quantity);
     }
 }

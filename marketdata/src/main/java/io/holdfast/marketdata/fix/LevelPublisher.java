@@ -25,6 +25,9 @@ final class LevelPublisher {
     private static final long MIN_REFRESH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long REFRESH_INTERVAL_PER_SUBSCRIPTION_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
+    /** Bounds the pause that one connection's subscriptions impose on all others. */
+    private static final int MAX_PACED_SUBSCRIPTIONS_PER_CONNECTION = 20;
+
     /** A refresh takes no further symbol beyond this length. */
     private static final int MAX_REFRESH_BYTES = 4096;
 
@@ -37,7 +40,10 @@ final class LevelPublisher {
     private final Int2ObjectHashMap<InstrumentChannel> channelsByInstrumentId = new Int2ObjectHashMap<>();
     private final List<InstrumentChannel> changedChannels = new ArrayList<>();
     private final List<Subscription> changedSubscriptions = new ArrayList<>();
+    private final List<SharedEntries> parts = new ArrayList<>();
+    private final OutputScheduler scheduler;
     private final EntryBuffer entries;
+    private final EntryBuffer deletions;
 
     /** The instruments whose auction has ended in this batch. Their phase follows the refresh that uncrosses their levels. */
     private final List<InstrumentChannel> uncrossedChannels = new ArrayList<>();
@@ -45,8 +51,10 @@ final class LevelPublisher {
     private boolean isBetweenBatches;
     private long nextRefreshNs = Long.MIN_VALUE;
 
-    LevelPublisher(Clock clock, FixWriter writer) {
+    LevelPublisher(Clock clock, FixWriter writer, OutputScheduler scheduler) {
         this.clock = clock;
+        this.scheduler = scheduler;
+        deletions = new EntryBuffer(writer);
         this.writer = writer;
         entries = new EntryBuffer(writer);
     }
@@ -88,26 +96,27 @@ final class LevelPublisher {
 
     /** Requires {@link #isBetweenBatches}. */
     void sendRefreshes() {
-        for (int index = 0; index < changedChannels.size(); index++) {
-            List<DepthView> views = changedChannels.get(index).views;
-            for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
-                encodeView(views.get(viewIndex));
-            }
-        }
-        for (int index = 0; index < changedSubscriptions.size(); index++) {
-            sendChangedViews(changedSubscriptions.get(index));
-        }
+        long startNs = clock.getNanoTime();
         for (int index = 0; index < changedChannels.size(); index++) {
             InstrumentChannel channel = changedChannels.get(index);
-            channel.isChanged = false;
-            channel.trades.clearEntries();
-            channel.views.forEach(DepthView::clearChanges);
+            channel.beginRefresh();
+            for (int viewIndex = 0; viewIndex < channel.views.size(); viewIndex++) {
+                collectSubscriptions(channel.views.get(viewIndex));
+            }
         }
-        nextRefreshNs = clock.getNanoTime()
-                + MIN_REFRESH_INTERVAL_NS
-                + changedSubscriptions.size() * REFRESH_INTERVAL_PER_SUBSCRIPTION_NS;
+        int pacedCount = 0;
+        for (int index = 0; index < changedSubscriptions.size(); index++) {
+            pacedCount += sendChangedViews(changedSubscriptions.get(index)) ? 1 : 0;
+        }
+        changedChannels.forEach(InstrumentChannel::endRefresh);
         changedChannels.clear();
         changedSubscriptions.clear();
+        scheduler.endRefresh();
+        // The pause is at least as long as the refresh took, so that half of the time is left for the books.
+        long endNs = clock.getNanoTime();
+        nextRefreshNs = endNs
+                + Math.max(
+                        endNs - startNs, MIN_REFRESH_INTERVAL_NS + pacedCount * REFRESH_INTERVAL_PER_SUBSCRIPTION_NS);
     }
 
     /** Sends the snapshot of the next symbol, and returns its number of levels. Requires {@link #isBetweenBatches} without changes. */
@@ -117,19 +126,23 @@ final class LevelPublisher {
                 Objects.requireNonNull(books.findBook(request.symbols().get(subscription.sentSnapshotCount++)));
         addSnapshotLevels(book, Side.BUY, request.hasBids() ? request.depth() : 0);
         addSnapshotLevels(book, Side.SELL, request.hasOffers() ? request.depth() : 0);
-        subscription.output.sendSnapshot(request.id(), book.getSymbol(), entries);
         int levelCount = entries.getEntryCount();
-        entries.clearEntries();
+        boolean hasIndication = request.hasIndications() && book.getIndicativePrice() != 0;
+        if (hasIndication && !request.isSubscription()) {
+            entries.addSnapshotIndication(book);
+        }
+        subscription.output.sendSnapshot(request.id(), book.getSymbol(), entries.takeEntries());
         if (book.getPhase() != TradingPhase.CONTINUOUS) {
             subscription.output.sendPhase(book);
         }
-        if (book.getIndicativePrice() != 0) {
-            sendIndication(subscription, book, 0);
+        if (hasIndication && request.isSubscription()) {
+            subscription.output.sendRefresh(request.id(), encodeIndication(book, 0));
         }
         if (request.isSubscription()) {
             DepthView view = channelsByInstrumentId
-                    .computeIfAbsent(book.getInstrumentId(), _ -> new InstrumentChannel(book, writer))
-                    .findOrCreateView(request.depth());
+                    .computeIfAbsent(
+                            book.getInstrumentId(), _ -> new InstrumentChannel(book, writer, deletions, entries))
+                    .findOrCreateView(request.getViewDepth());
             view.subscriptions.add(subscription);
             subscription.views.add(view);
         }
@@ -152,10 +165,11 @@ final class LevelPublisher {
         book.getSide(side).forEachLevel(depth, (price, quantity) -> entries.addSnapshotLevel(side, price, quantity));
     }
 
-    private void encodeView(DepthView view) {
-        view.encodeChanges();
-        for (int index = 0; index < view.subscriptions.size(); index++) {
-            Subscription subscription = view.subscriptions.get(index);
+    private void collectSubscriptions(DepthView view) {
+        if (!view.hasChanges()) {
+            return;
+        }
+        for (Subscription subscription : view.subscriptions) {
             if (subscription.changedViews.isEmpty()) {
                 changedSubscriptions.add(subscription);
             }
@@ -163,27 +177,33 @@ final class LevelPublisher {
         }
     }
 
-    /** The changes of one symbol stay in one message, so each message leaves every book in a state that it had. */
-    private void sendChangedViews(Subscription subscription) {
+    /**
+     * The changes of one symbol stay in one message, so each message leaves every book in a state that it had. Returns whether the
+     * subscription lengthens the pause.
+     */
+    private boolean sendChangedViews(Subscription subscription) {
         List<DepthView> views = subscription.changedViews;
-        for (int index = 0; index < views.size(); index++) {
-            views.get(index).copyChanges(subscription.request, entries);
-            if (entries.getLength() >= MAX_REFRESH_BYTES
-                    || (index == views.size() - 1 && entries.getEntryCount() > 0)) {
-                subscription.output.sendRefresh(subscription.request.id(), entries);
-                entries.clearEntries();
+        FixOutput output = subscription.output;
+        boolean isPaced = false;
+        for (int index = 0, length = 0; index < views.size() && output.isOpen(); index++) {
+            length += views.get(index).collectChanges(subscription.request, parts);
+            if (length >= MAX_REFRESH_BYTES || (index == views.size() - 1 && length > 0)) {
+                output.sendRefresh(subscription.request.id(), parts);
+                isPaced |= output.getRefreshMessageCount() <= MAX_PACED_SUBSCRIPTIONS_PER_CONNECTION;
+                parts.clear();
+                length = 0;
             }
         }
         views.clear();
+        return isPaced;
     }
 
     private static void sendTrades(InstrumentChannel channel) {
         if (channel.trades.getEntryCount() > 0) {
+            List<SharedEntries> trades = List.of(channel.trades.takeEntries());
             streamSubscriptions(channel)
                     .filter(subscription -> subscription.request.hasTrades())
-                    .forEach(
-                            subscription -> subscription.output.sendRefresh(subscription.request.id(), channel.trades));
-            channel.trades.clearEntries();
+                    .forEach(subscription -> subscription.output.sendRefresh(subscription.request.id(), trades));
         }
     }
 
@@ -194,12 +214,9 @@ final class LevelPublisher {
                 .forEach(output -> output.sendPhase(channel.book));
     }
 
-    private void sendIndication(Subscription subscription, LevelBook book, long previousPrice) {
-        if (subscription.request.hasIndications()) {
-            entries.addIndication(book, previousPrice);
-            subscription.output.sendRefresh(subscription.request.id(), entries);
-            entries.clearEntries();
-        }
+    private List<SharedEntries> encodeIndication(LevelBook book, long previousPrice) {
+        entries.addIndication(book, previousPrice);
+        return List.of(entries.takeEntries());
     }
 
     private static Stream<Subscription> streamSubscriptions(InstrumentChannel channel) {
@@ -260,7 +277,11 @@ final class LevelPublisher {
         public void onIndicationChanged(LevelBook book, long previousPrice) {
             InstrumentChannel channel = channelsByInstrumentId.get(book.getInstrumentId());
             if (channel != null) {
-                streamSubscriptions(channel).forEach(subscription -> sendIndication(subscription, book, previousPrice));
+                List<SharedEntries> indication = encodeIndication(book, previousPrice);
+                streamSubscriptions(channel)
+                        .filter(subscription -> subscription.request.hasIndications())
+                        .forEach(
+                                subscription -> subscription.output.sendRefresh(subscription.request.id(), indication));
             }
         }
 

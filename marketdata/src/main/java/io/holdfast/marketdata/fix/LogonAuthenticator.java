@@ -36,15 +36,14 @@ final class LogonAuthenticator {
         definitionsByCompId.clear();
     }
 
-    /** Returns the session that {@code logon} may use, or null. */
+    /** Returns the enabled session that {@code logon} names, or null. It checks no credentials. */
     @Nullable
-    SessionDefinition authenticateLogon(FixMessage logon) {
+    SessionDefinition findSession(FixMessage logon) {
         SessionDefinition definition = definitionsByCompId.get(logon.getString(Tags.SENDER_COMP_ID));
         return definition != null
                         && definition.enabled()
                         && logon.hasBeginString(definition.fixVersion())
                         && createIdentity(definition).matchesCompIds(logon)
-                        && hasCredentials(logon, definition)
                 ? definition
                 : null;
     }

@@ -21,6 +21,8 @@ record MarketDataRequest(
         boolean hasIndications,
         List<String> symbols) {
     static final int ALL_LEVELS = Integer.MAX_VALUE;
+    static final int TRADES_ONLY = 0;
+    static final int INDICATIONS_ONLY = -1;
     static final int MAX_ID_LENGTH = 64;
 
     private static final int MAX_PARTIAL_DEPTH = 1000;
@@ -76,6 +78,14 @@ record MarketDataRequest(
                 entryTypes.contains(TRADE),
                 entryTypes.contains(INDICATION),
                 listValues(message, Tags.SYMBOL).stream().distinct().toList());
+    }
+
+    /** Returns the depth, or {@link #TRADES_ONLY} or {@link #INDICATIONS_ONLY} for a request without levels. */
+    int getViewDepth() {
+        if (hasBids || hasOffers) {
+            return depth;
+        }
+        return hasTrades ? TRADES_ONLY : INDICATIONS_ONLY;
     }
 
     private static List<String> listValues(FixMessage message, int tag) {

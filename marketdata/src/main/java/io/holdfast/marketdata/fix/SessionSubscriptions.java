@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the MarketDataRequests of one session. */
@@ -16,6 +17,10 @@ final class SessionSubscriptions {
     /** Bounds the symbols of a session's subscriptions and unanswered snapshot requests together. */
     static final int MAX_SYMBOL_COUNT = 10_000;
 
+    /** Each depth of an instrument is encoded by itself, so their number bounds the work of a refresh. */
+    private static final int MAX_DEPTH_COUNT = 16;
+
+    private final Int2IntCounterMap subscriptionCountsByDepth = new Int2IntCounterMap(0);
     private final LevelPublisher publisher;
     private final FixOutput output;
     private final Map<String, Subscription> subscriptionsById = new HashMap<>();
@@ -83,6 +88,13 @@ final class SessionSubscriptions {
                     RequestReject.INSUFFICIENT_BANDWIDTH,
                     "A session's requests may name " + MAX_SYMBOL_COUNT + " symbols in all");
         }
+        if (hasLevelRefreshes(request)
+                && subscriptionCountsByDepth.size() == MAX_DEPTH_COUNT
+                && !subscriptionCountsByDepth.containsKey(request.depth())) {
+            return new RequestReject(
+                    RequestReject.UNSUPPORTED_DEPTH,
+                    "A session may subscribe to " + MAX_DEPTH_COUNT + " values of MarketDepth(264)");
+        }
         for (String symbol : request.symbols()) {
             if (!publisher.hasSymbol(symbol)) {
                 return new RequestReject(
@@ -96,7 +108,14 @@ final class SessionSubscriptions {
         subscriptionsById.put(request.id(), subscription);
         snapshotQueue.addLast(subscription);
         symbolCount += request.symbols().size();
+        if (hasLevelRefreshes(request)) {
+            subscriptionCountsByDepth.incrementAndGet(request.depth());
+        }
         return null;
+    }
+
+    private static boolean hasLevelRefreshes(MarketDataRequest request) {
+        return request.isSubscription() && (request.hasBids() || request.hasOffers());
     }
 
     private @Nullable RequestReject tryUnsubscribe(String requestId) {
@@ -112,6 +131,9 @@ final class SessionSubscriptions {
         subscriptionsById.remove(subscription.request.id());
         snapshotQueue.remove(subscription);
         symbolCount -= subscription.request.symbols().size();
+        if (hasLevelRefreshes(subscription.request)) {
+            subscriptionCountsByDepth.decrementAndGet(subscription.request.depth());
+        }
         publisher.removeSubscription(subscription);
     }
 }

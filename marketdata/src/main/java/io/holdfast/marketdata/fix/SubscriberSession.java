@@ -42,12 +42,13 @@ final class SubscriberSession implements SessionHost {
             SessionRules rules,
             FixWriter writer,
             LevelPublisher publisher,
+            OutputScheduler scheduler,
             Clock clock) {
         this.socket = socket;
         this.definition = definition;
         this.clock = clock;
         SessionIdentity identity = LogonAuthenticator.createIdentity(definition);
-        output = new FixOutput(socket, identity.getOutboundHeader(), writer, clock);
+        output = new FixOutput(socket, identity.getOutboundHeader(), writer, scheduler, clock);
         subscriptions = new SessionSubscriptions(publisher, output);
         protocol = new FixSession(this, identity, rules, logon, /* nextInboundSeqNum= */ 1, clock.getNanoTime());
     }
@@ -105,7 +106,8 @@ final class SubscriberSession implements SessionHost {
     }
 
     boolean canSendSnapshot() {
-        return subscriptions.needsSnapshot() && socket.getQueuedBytes() <= MAX_BACKLOG_BEFORE_SNAPSHOT;
+        return subscriptions.needsSnapshot()
+                && socket.getQueuedBytes() + output.getQueueLength() <= MAX_BACKLOG_BEFORE_SNAPSHOT;
     }
 
     /** See {@link LevelPublisher#sendNextSnapshot}. */
@@ -152,6 +154,8 @@ final class SubscriberSession implements SessionHost {
     @Override
     public void restartSession(LogonRequest logon, byte[] logonBytes) {
         resetLogon = logonBytes;
+        subscriptions.removeAllSubscriptions();
+        output.discardQueue();
     }
 
     @Override
@@ -244,6 +248,7 @@ final class SubscriberSession implements SessionHost {
     private void continueEnding() {
         if (!isActive()) {
             subscriptions.removeAllSubscriptions();
+            output.discardQueue();
             protocol.continueEnding(clock.getNanoTime());
         }
     }

@@ -18,6 +18,12 @@ public final class SubscriberSocket implements ConnectionHandler {
     /** A socket that accepts no byte for this long is closed. */
     public static final long WRITE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Linux reports a socket as writable only once a third of its buffer is free, so a write is also tried at this interval. */
+    private static final long WRITE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** After its last byte, a socket stays open until the subscriber closes it or is silent for this long. */
+    private static final long LINGER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
     private static final int SEND_BUFFER_BYTES = 512 * 1024;
     private static final int MAX_IDLE_OUTPUT_CAPACITY = 128 * 1024;
     private static final long NEVER = Long.MAX_VALUE;
@@ -39,6 +45,8 @@ public final class SubscriberSocket implements ConnectionHandler {
     private int outputTail;
     private boolean isWritable = true;
     private long blockedSinceNs = NEVER;
+    private long lastShortWriteNs;
+    private long lingerDeadlineNs = NEVER;
     private @Nullable String subscriberName;
     private @Nullable CloseReason closeReason;
     private boolean isClosed;
@@ -57,6 +65,9 @@ public final class SubscriberSocket implements ConnectionHandler {
         if (byteCount < 0) {
             closeNow(CloseReason.CLOSED_BY_SUBSCRIBER);
             return;
+        }
+        if (lingerDeadlineNs != NEVER && byteCount > 0) {
+            lingerDeadlineNs = clock.getNanoTime() + LINGER_TIMEOUT_NS;
         }
         inputLength += byteCount;
         processInput();
@@ -130,8 +141,11 @@ public final class SubscriberSocket implements ConnectionHandler {
         isWritable = byteCount == length;
         if (isWritable) {
             blockedSinceNs = NEVER;
-        } else if (byteCount > 0 || blockedSinceNs == NEVER) {
-            blockedSinceNs = clock.getNanoTime();
+        } else {
+            lastShortWriteNs = clock.getNanoTime();
+            if (byteCount > 0 || blockedSinceNs == NEVER) {
+                blockedSinceNs = lastShortWriteNs;
+            }
         }
         return byteCount;
     }
@@ -142,7 +156,14 @@ public final class SubscriberSocket implements ConnectionHandler {
             outputHead += byteCount;
             compactOutput();
         }
-        if (closeReason != null && outputHead == outputTail) {
+        if (closeReason == null || outputHead < outputTail || isClosed || lingerDeadlineNs != NEVER) {
+            return;
+        }
+        if (isLoggedIn()) {
+            // Input to a closed socket, such as a heartbeat, would make the kernel discard what it has not yet sent.
+            connection.sendEndOfStream();
+            lingerDeadlineNs = clock.getNanoTime() + LINGER_TIMEOUT_NS;
+        } else {
             closeNow(closeReason);
         }
     }
@@ -166,11 +187,26 @@ public final class SubscriberSocket implements ConnectionHandler {
     }
 
     void checkTimeouts(long nowNs) {
+        if (isClosed) {
+            return;
+        }
         if (!isLoggedIn() && nowNs - acceptTimeNs >= LOGIN_TIMEOUT_NS) {
             closeNow(CloseReason.LOGIN_TIMEOUT);
-        } else if (!isWritable && blockedSinceNs <= nowNs - WRITE_TIMEOUT_NS) {
+        } else if (nowNs >= lingerDeadlineNs
+                || (!isWritable && blockedSinceNs <= lastShortWriteNs - WRITE_TIMEOUT_NS)) {
             closeNow(CloseReason.SLOW_READER);
+        } else if (nowNs - lastShortWriteNs >= WRITE_RETRY_INTERVAL_NS) {
+            isWritable = true;
         }
+    }
+
+    @Nullable
+    String getSubscriberName() {
+        return subscriberName;
+    }
+
+    String getRemoteHost() {
+        return connection.getRemoteHost();
     }
 
     /** Returns null until the connection is closed. */

@@ -42,6 +42,7 @@ final class LearnerFeeds {
                         tls == null ? null : tls.createContext(),
                         subscribers,
                         config.gatewaySettings().sendingTimeTolerance(),
+                        config.gatewaySettings().maxFailedLogonsPerMinute(),
                         FeedSettings.PRODUCTION_REPLAY_BYTES,
                         RING_SIZE_FACTOR * ringBytes),
                 metrics);

@@ -194,6 +194,16 @@ class MarketDataTest {
 
             waitForOutput(watchOutput, "(?s)from learner-1.*299 +10.5 .*10.5 +1 +" + tradeId);
             waitForOutput(exampleOutput, symbol + ": 1 at 10.5, trade " + tradeId);
+
+            // No message shows a market order, so this trade is a HiddenTradeExecuted.
+            runCommand(cluster, "instruments", "phase", "auction", symbol).assertExitCode(0);
+            broker.expectResponse(Orders.formatOrder("MB", symbol, "54=1|38=777|40=1"), "150=0");
+            broker.expectResponse(Orders.formatOrder("MS", symbol, "54=2|38=777|40=1"), "150=0");
+            runCommand(cluster, "instruments", "phase", "continuous", symbol).assertExitCode(0);
+            waitForOutput(
+                    exampleOutput,
+                    symbol + ": 777 at 10.5, trade "
+                            + broker.expectMessage("150=F").getValue(527));
         } finally {
             processes.forEach(Process::destroyForcibly);
         }
