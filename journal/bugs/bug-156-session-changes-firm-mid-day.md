@@ -10,6 +10,8 @@ Found by a model that tested the running of the market, and one that tested inpu
 
 **Rejected:** Refusing the change for any report since the last close. The close's own expiry reports would have cost a second day.
 
-**Cost:** Renaming a firm waits for a close. BusinessMessageRejects and pending notices have no report index, so a resend still has those of the earlier firm.
+**What failed:** The first version compared the last report written to the socket, so a rename discarded a fill that a hung broker had never read. A model that tested the fix found it. It now takes the confirmed position.
+
+**Cost:** After a restore, a change of firm since the backup can be a conflict again. A session whose broker never collects its last reports keeps its firm; add a new session instead. Renaming a firm waits for a close. BusinessMessageRejects and pending notices have no report index, so a resend still has those of the earlier firm.
 
 **Test:** `ChangeSetTest.keepsFirmAndKindUntilTheCloseOfADayWithATrade`, `movesToAnotherFirmOnlyWithDeliveredReportsAndDoesNotResendThem` and `keepsASessionInABlockedFirm`. Three cases of `DropCopyTest` and one of `ChangeSetTest` now close the day before the change; their assertions are the same.

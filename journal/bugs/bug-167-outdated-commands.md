@@ -10,6 +10,6 @@ Found by a model that tested upgrades.
 
 **Rejected:** Refusing the link. An old command takes such a node for stopped, which some recovery commands rely on.
 
-**Cost:** A host that missed the upgrade loses the kill switch too. 0.4.0 prints only that the request is invalid.
+**Cost:** A host that missed the upgrade loses the kill switch too. 0.4.0 prints only that the request is invalid, and its `sessions refusals` takes the refusal for an empty list.
 
 **Test:** `OperatorTest.answersOnlyTheStatusQueryOfAReleaseBelowTheActiveVersion`. On real processes, the `export` of 0.4.0 now fails on cluster version 6. Tests of mixed releases moved from version 4 to 5, or upgrade in two steps.
