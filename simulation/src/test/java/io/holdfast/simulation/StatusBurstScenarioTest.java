@@ -30,6 +30,43 @@ class StatusBurstScenarioTest {
         assertThat(venue.broker.listMessages("150=I")).isNotEmpty();
     }
 
+    /** Two firms send one and a half times the capacity, so the last requests wait for about a second. */
+    @Test
+    void refusesNoStatusRequestThatCanBeAnsweredInTimeWhileNoOrderIsShed() {
+        ScriptedBroker other = venue.getSeller();
+        other.tryLogOn(SessionVenue.PRIMARY, 1, "141=Y");
+        venue.runForMs(100);
+
+        sendForTwoSeconds("", /* countPerStep= */ 15, venue.broker, other);
+
+        assertThat(venue.broker.listMessages("150=I").size()
+                        + other.listMessages("150=I").size())
+                .isEqualTo(2 * 200 * 15);
+    }
+
+    @Test
+    void shedsNoStatusRequestThatMayBeARepeat() {
+        sendForTwoSeconds("97=Y|", /* countPerStep= */ 60, venue.broker);
+
+        assertThat(venue.cluster.gateways.getFirst().getCounter("gateway_shed_requests"))
+                .isZero();
+    }
+
+    /** The matchers apply 20 requests in each step of 10 ms. */
+    private void sendForTwoSeconds(String headerFields, int countPerStep, ScriptedBroker... brokers) {
+        venue.cluster.matchers.forEach(matcher -> matcher.setApplyCost(500_000));
+        for (int step = 0; step < 200; step++) {
+            for (ScriptedBroker broker : brokers) {
+                for (int index = 0; index < countPerStep; index++) {
+                    broker.queueMessage("H", headerFields + "11=X|55=SYM0|54=1");
+                }
+                broker.flushOutput();
+            }
+            venue.runForMs(10);
+        }
+        venue.runForMs(2000);
+    }
+
     /** Checks that each request gets its answer or 380=4. */
     private void sendBurst(int requestCount) {
         LinkConditions conditions = LinkConditions.IDEAL.withBitsPerSecond(10_000_000);

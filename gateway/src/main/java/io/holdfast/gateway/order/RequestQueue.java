@@ -29,6 +29,7 @@ public final class RequestQueue {
     private long transmitPosition;
     private long urgentEndPosition;
     private int untransmittedCancelCount;
+    private int untransmittedOrderCount;
     private int untransmittedAmendmentBytes;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
@@ -113,11 +114,24 @@ public final class RequestQueue {
         return untransmittedAmendmentBytes;
     }
 
+    /** Tells whether every untransmitted request is a query. */
+    public boolean hasOnlyQueries() {
+        return untransmittedOrderCount == 0 && untransmittedAmendmentBytes == 0;
+    }
+
+    /** Tells whether the oldest request is an OrderStatusRequest that a matcher may have seen. */
+    public boolean isHeadTransmittedStatus() {
+        return getHeadRequestNumber() > 0
+                && getBuffer().getByte(getHeadOffset() + REQUEST_TYPE_OFFSET) == RequestType.STATUS.value();
+    }
+
     private void countUntransmitted(int entryOffset, int sign) {
         int offset = entryOffset + ENTRY_HEADER_LENGTH;
         if (!isOrderOrQuery(offset)) {
             untransmittedAmendmentBytes += sign * getLength(offset);
             untransmittedCancelCount += isCancel(entryOffset) ? sign : 0;
+        } else if (getBuffer().getByte(offset + REQUEST_TYPE_OFFSET) == RequestType.NEW_ORDER.value()) {
+            untransmittedOrderCount += sign;
         }
     }
 

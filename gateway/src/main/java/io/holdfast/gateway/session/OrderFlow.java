@@ -364,7 +364,13 @@ final class OrderFlow {
     }
 
     private boolean isHeadPastDeadline(long leadTimeNs) {
-        return !queue.isEmpty() && clock.getNowNs() + leadTimeNs - queue.getHeadArrivalNs() >= getMaxWaitNs();
+        if (queue.isEmpty()) {
+            return false;
+        }
+        long waitNs = clock.getNowNs() - queue.getHeadArrivalNs();
+        return waitNs + leadTimeNs >= getMaxWaitNs()
+                && (waitNs >= Deadlines.TRANSMITTED_STATUS_DEADLINE_NS
+                        || !(queue.isHeadTransmittedStatus() && client.isCommittingPromptly()));
     }
 
     /** When load shedding starts or an outage has ended, a second's requests are waiting. Late responses would only add to that work. */

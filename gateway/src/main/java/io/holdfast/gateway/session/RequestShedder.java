@@ -140,6 +140,8 @@ final class RequestShedder {
      */
     private boolean canRefuse(OrderCache cache) {
         return LateResponder.canRefuse(request, /* isTransmitted= */ false)
+                && request.possDup() != Flag.TRUE
+                && request.possResend() != Flag.TRUE
                 && (request.requestType() != RequestType.REPLACE
                         || !(shedReplaces.isFull()
                                 || containsText(keptKeys, cache, clOrdId)

@@ -31,6 +31,9 @@ final class SheddingPolicy {
 
     private static final long BACKLOG_RUN_INTERVAL_NS = 500_000_000L;
 
+    /** It covers the interval between a session's runs. */
+    private static final long ORDER_SHEDDING_TIMEOUT_NS = 1_000_000_000L;
+
     /** The record of a run costs the matchers about as much as a request, so fewer requests are transmitted instead. */
     private static final int MIN_RUN_LENGTH = 3;
 
@@ -46,6 +49,7 @@ final class SheddingPolicy {
     private final GatewayMetrics metrics;
     private final ArrayList<ActiveSession> excessSessions = new ArrayList<>();
     private long excessDueNs;
+    private long orderSheddingEndNs = Long.MIN_VALUE;
     private long nextScanNs = Long.MIN_VALUE;
     private int scanRejectCount;
     private long urgentWaitNs;
@@ -133,6 +137,9 @@ final class SheddingPolicy {
         if (waitNs < TransmitScheduler.OVERDUE_NS) {
             return 0;
         }
+        if (!canShedEarly(session, nowNs)) {
+            return waitNs;
+        }
         FirmQueue firm = session.getFirmQueue();
         if (exceedsOverloadShare(firm, nowNs) || session.hasWaitedTooLong(waitNs)) {
             firm.account.startShedding();
@@ -141,6 +148,13 @@ final class SheddingPolicy {
             shedQueue(session, nowNs);
         }
         return waitNs;
+    }
+
+    /** Queries alone are refused early only while orders are. Otherwise they wait for as long as an answer can come in time. */
+    private boolean canShedEarly(ActiveSession session, long nowNs) {
+        return !session.getFlow().getQueue().hasOnlyQueries()
+                || nowNs < orderSheddingEndNs
+                || session.getInputWaitNs() >= Deadlines.MAX_INPUT_WAIT_NS;
     }
 
     private boolean exceedsOverloadShare(FirmQueue firm, long nowNs) {
@@ -186,8 +200,10 @@ final class SheddingPolicy {
     }
 
     private int rejectRequests(ActiveSession session, RefusalPolicy policy) {
+        boolean hasOnlyQueries = session.getFlow().getQueue().hasOnlyQueries();
         int rejectCount = session.refuseRequests(policy);
         if (rejectCount > 0) {
+            orderSheddingEndNs = hasOnlyQueries ? orderSheddingEndNs : clock.getNowNs() + ORDER_SHEDDING_TIMEOUT_NS;
             session.getFirmQueue().account.onRequestsShed(rejectCount);
             metrics.shedRequests.add(rejectCount);
         }

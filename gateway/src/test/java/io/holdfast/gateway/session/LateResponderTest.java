@@ -103,6 +103,23 @@ class LateResponderTest {
     }
 
     @Test
+    void givesATransmittedStatusRequestOnlyItsAnswerWhileTheLeaderCommits() {
+        broker.sendMessage("H", "11=X|55=SYM0|54=1");
+        broker.expectSilence(1700);
+
+        fixture.getLeader()
+                .sendReport(
+                        3,
+                        "X",
+                        report -> report.requestType(RequestType.STATUS)
+                                .execType((byte) 'I')
+                                .inboundSeqNum(3));
+
+        broker.expectMessage("35=8|150=I");
+        broker.expectSilence(1000);
+    }
+
+    @Test
     void refusesAStatusRequestEvenInDoubt() {
         fixture.getLeader().setCommitsOnReceipt(false);
 

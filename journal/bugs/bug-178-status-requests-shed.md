@@ -1,0 +1,19 @@
+# Bug 178: status requests were shed although they could be answered
+
+**Found by:** Models that tested the main job at full size, and checked a record of requests.
+
+**Symptom:** With a few status requests outstanding for each session, up to two thirds got 380=4, and some also their answer. Those with 97=Y were shed too.
+
+**Cause:** A growing queue of status requests started load shedding like one of orders, which refuses a whole queue after 40 ms. A transmitted request was
+refused at 1.4 s, however near its answer was. `RequestShedder` did not test the flags of a query.
+
+**Fix:** A queue of queries is shed early only while the gateway sheds orders, or once its socket has waited for 1.35 s. A transmitted status request waits
+until 1.8 s while the leader commits promptly. No request with 43=Y or 97=Y is shed.
+
+**What remains:** A request that would wait for over 1.4 s is still refused, so more outstanding requests than 1.4 s of the engine's rate get 380=4. An answer that takes
+over 0.4 s after such a wait still follows its reject.
+
+**Test:** `StatusBurstScenarioTest.refusesNoStatusRequestThatCanBeAnsweredInTimeWhileNoOrderIsShed` and `shedsNoStatusRequestThatMayBeARepeat`, and
+`LateResponderTest.givesATransmittedStatusRequestOnlyItsAnswerWhileTheLeaderCommits`.
+
+**Cost:** The late responses behind such a transmitted request can leave up to 0.4 s later.
