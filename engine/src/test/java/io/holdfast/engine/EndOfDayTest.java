@@ -12,13 +12,16 @@ import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class EndOfDayTest {
     private static final long SEGMENT_SIZE =
             EngineConfig.forSimulation().store().segmentSize();
 
-    private final EngineFixture fixture = new EngineFixture(4);
+    private EngineFixture fixture = new EngineFixture(4);
     private List<FileExtent> uncompactedSnapshot = List.of();
 
     @Test
@@ -116,6 +119,24 @@ class EndOfDayTest {
 
     @Test
     void keepsRenumberedLocalMessageThatFollowsANewerRecord() {
+        TestSession absent = renumberLocalMessageBehindANewerRecord();
+
+        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
+        assertThat(absent.resendAll()).hasSize(2);
+    }
+
+    @Test
+    void endsAResendThatReachesALocalMessageWhichVersionFourHasReclaimed() {
+        fixture = new EngineFixture(4, EngineConfig.forSimulation(), ClusterVersion.V4);
+        TestSession absent = renumberLocalMessageBehindANewerRecord();
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        FetchStatus status = absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status();
+
+        KnownIssue.expectFailure("NOT_YET", () -> assertThat(status).isEqualTo(FetchStatus.OK));
+    }
+
+    private TestSession renumberLocalMessageBehindANewerRecord() {
         TestSession absent = fixture.addSession("F");
         TestSession busy = fixture.addSession("G");
         absent.logOn(PRIMARY);
@@ -131,9 +152,7 @@ class EndOfDayTest {
         absent.sendBusinessReject(3, 0);
         absent.resetWithoutDelivery();
         closeDay();
-
-        assertThat(fixture.restoreAndScrub(fixture.takeSnapshot())).isTrue();
-        assertThat(absent.resendAll()).hasSize(2);
+        return absent;
     }
 
     @Test

@@ -122,7 +122,7 @@ final class MatcherMessageRouter {
         }
         ActiveSession session = entry.getActive();
         if (session != null && state.sessionEpoch() > session.getEpoch()) {
-            session.onTakenOver();
+            session.onLaterEpoch(state);
         }
         logons.onSessionState(entry, state);
         preloader.onSessionState(state);

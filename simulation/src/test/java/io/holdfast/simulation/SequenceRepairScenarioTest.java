@@ -66,6 +66,7 @@ class SequenceRepairScenarioTest {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
         venue.primary.pause();
         venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.broker.sendMessage("D", "11=NEW|55=SYM0|54=1|38=1|40=2|44=1");
         venue.closeDay();
         venue.broker.tryLogOn(BACKUP, 1, "141=N");
         venue.waitForMessage("35=A");
@@ -73,12 +74,9 @@ class SequenceRepairScenarioTest {
         venue.endFaults();
         venue.runForMs(3000);
 
-        assertThat(venue.requestOrdStatus()).isEqualTo("0");
-        KnownIssue.expectFailure(
-                "outcomes of C",
-                () -> assertThat(venue.broker.listMessages("11=C"))
-                        .as("outcomes of C")
-                        .isNotEmpty());
+        assertThat(venue.broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
+        assertThat(venue.broker.listMessages("11=NEW")).singleElement().asString().contains("|150=8|");
+        assertThat(venue.requestOrdStatus()).isEqualTo("4");
     }
 
     @ParameterizedTest

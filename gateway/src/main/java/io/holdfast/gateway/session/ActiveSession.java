@@ -221,6 +221,18 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         flow.removeAll();
     }
 
+    /** Handles the SessionState of a later epoch. After a scheduled reset no resend brings the unanswered requests, so they are held. */
+    public void onLaterEpoch(SessionStateDecoder sessionState) {
+        boolean isReset = sessionState.replySeqNum() < outbound.getNextSeqNum() && sessionState.resetLogonSeqNum() > 0;
+        if (isReset && client.getActiveVersion() >= ClusterVersion.V6) {
+            if (isConnected()) {
+                socket.onReadable();
+            }
+            lateResponder.holdFencedRequests(flow, outbound);
+        }
+        onTakenOver();
+    }
+
     /** Handles a SessionState of this epoch. */
     public void onSessionState(SessionStateDecoder sessionState) {
         if (!logonResolver.tryConfirmReset(sessionState)) {

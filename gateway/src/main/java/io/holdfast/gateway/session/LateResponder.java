@@ -187,6 +187,22 @@ final class LateResponder {
         rejects.encodeUnavailableReject(request, reason, clock.getEpochNs());
     }
 
+    /**
+     * Submits the requests of a fenced epoch as held ones, whose outcomes the session's new connection gets. The matchers drop those that they
+     * have applied. A query has no effect, and gets no outcome.
+     */
+    void holdFencedRequests(OrderFlow flow, OutboundSequence outbound) {
+        for (; !flow.isEmpty(); flow.removeHead()) {
+            wrapHead(flow.getQueue());
+            if (!Messages.isQuery(request.requestType())) {
+                if (!isCancel(request)) {
+                    requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
+                }
+                records.append(heldBytes, 0, encodeHeldRequest(/* orderId= */ 0, /* isClOrdIdInUse= */ false, outbound));
+            }
+        }
+    }
+
     /** Drops committed requests. For a session whose connection is gone, since no report will answer them here. */
     void removeCommitted(OrderFlow flow, ReportedOrders orders) {
         while (!flow.isEmpty() && flow.isHeadCommitted()) {
