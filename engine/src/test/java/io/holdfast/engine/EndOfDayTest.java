@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.protocol.sbe.FetchStatus;
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class EndOfDayTest {
@@ -131,7 +131,8 @@ class EndOfDayTest {
         TestSession absent = renumberLocalMessageBehindANewerRecord();
         assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
 
-        FetchStatus status = absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status();
+        FetchStatus status =
+                absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status();
 
         KnownIssue.expectFailure("NOT_YET", () -> assertThat(status).isEqualTo(FetchStatus.OK));
     }

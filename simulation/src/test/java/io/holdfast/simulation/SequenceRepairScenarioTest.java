@@ -75,7 +75,10 @@ class SequenceRepairScenarioTest {
         venue.runForMs(3000);
 
         assertThat(venue.broker.listMessages("11=C")).singleElement().asString().contains("|150=4|");
-        assertThat(venue.broker.listMessages("11=NEW")).singleElement().asString().contains("|150=8|");
+        assertThat(venue.broker.listMessages("11=NEW"))
+                .singleElement()
+                .asString()
+                .contains("|150=8|");
         assertThat(venue.requestOrdStatus()).isEqualTo("4");
     }
 

@@ -198,7 +198,8 @@ final class LateResponder {
                 if (!isCancel(request)) {
                     requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
                 }
-                records.append(heldBytes, 0, encodeHeldRequest(/* orderId= */ 0, /* isClOrdIdInUse= */ false, outbound));
+                records.append(
+                        heldBytes, 0, encodeHeldRequest(/* orderId= */ 0, /* isClOrdIdInUse= */ false, outbound));
             }
         }
     }
