@@ -13,7 +13,7 @@ and the total of 256 MiB was checked only afterwards.
 at most 1 MiB of a subscriber's backlog, so a subscriber that falls behind over many refreshes is still disconnected at 8 MiB. The limit on all socket buffers now closes the largest,
 not the largest so far.
 
-**Result:** All 400 subscribers, and the order-by-order subscriber, stay connected through the close and the mass cancel, and the feed never becomes stale.
+**Result:** All 400 subscribers, and the order-by-order subscriber, stay connected through the close and the mass cancel. On an overloaded machine, the mass cancel made the feed stale for 0.6 s.
 
 **Rejected:** Disconnecting after some time above 8 MiB: 400 copies of a close take seconds through no fault of a subscriber. Dropping the FIX port's books when its ring stays full:
 no step of that loop is long enough any more.
