@@ -11,6 +11,9 @@ outlived the commit of its records, so the refusals of an earlier outage counted
 
 **What failed:** Counting one response for each run. A flood of large cancels then needed 100 runs, and `FirmSuspensionScenarioTest` showed that it was suspended too late.
 
-**Test:** `SessionAdmissionTest.suspendsNoFirmForTurnsWithoutAResponse` and `suspendsAFirmOnlyWhileItsOwnResponsesAreUncommitted`.
+That first fix was incomplete, as a model that tested it showed. In an outage, the queued requests of suspended firms took the remaining room, and a firm with
+198 refusals in 30 KB was then suspended too. A firm now keeps an equal part of an eighth of the gateway's share, by which the backlog can exceed that share.
+
+**Test:** `SessionAdmissionTest.suspendsNoLightFirmOnceAnotherHasTakenAllOfTheRoom`, `SessionAdmissionTest.suspendsNoFirmForTurnsWithoutAResponse` and `suspendsAFirmOnlyWhileItsOwnResponsesAreUncommitted`.
 
 **Cost:** None.

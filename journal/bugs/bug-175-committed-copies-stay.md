@@ -9,6 +9,8 @@
 **Fix:** The [credit](../decisions/backlog-credit.md) keeps holds rare and the uncommitted part short. A holder skips the writes that the gateway has reported as committed, but
 only while every stored copy is from that process. `FileCompaction` replaces either file with its rest once 8 MiB are obsolete. The formats are unchanged.
 
+A batch that the gateway reads back from its journal carries its stream position in its ID. Without one, it kept all later copies from being skipped.
+
 A compaction's rename must be durable before the next copy is confirmed, also if the holder has restarted in between. So each process syncs the directory at its first write.
 
 **Not done:** A Logon still waits for the uncommitted copies of other sessions. Only an outage leaves many of those.

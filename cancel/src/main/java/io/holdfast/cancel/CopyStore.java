@@ -27,6 +27,12 @@ public final class CopyStore {
     /** Upper bound on the requests of one HeldCopies, in bytes. */
     public static final int MAX_BATCH_LENGTH = 16 * 1024;
 
+    /**
+     * A batch that its gateway has read back from the journal has this value plus its stream position as its endPosition. Earlier
+     * releases send a lower value, which is still above every position.
+     */
+    public static final long BACKLOG_POSITION_BASE = 3L << 61;
+
     private static final MessageLayout QUERY_LAYOUT = new MessageLayout(QueryHeldProgressDecoder.class);
     private static final MessageLayout PROGRESS_LAYOUT = new MessageLayout(HeldProgressDecoder.class);
     private static final MessageLayout COPIES_LAYOUT = new MessageLayout(HeldCopiesDecoder.class);
@@ -70,8 +76,9 @@ public final class CopyStore {
         byte[] batch = new byte[copies.requestsLength()];
         if (copies.getRequests(batch, 0, batch.length) > 0) {
             long endPosition = copies.endPosition();
+            long streamPosition = endPosition - (endPosition >= BACKLOG_POSITION_BASE ? BACKLOG_POSITION_BASE : 0);
             forwarder.spool.addBatch(
-                    batch, nowNs - Math.max(0, copies.ageNs()), endPosition, () -> sendStored(link, endPosition));
+                    batch, nowNs - Math.max(0, copies.ageNs()), streamPosition, () -> sendStored(link, endPosition));
         }
     }
 

@@ -51,6 +51,7 @@ public final class FirmAccount {
     // The firm's part of the gateway's uncommitted records.
     private final PendingRecordBytes backlog = new PendingRecordBytes();
     private long backlogResponseCount;
+    private long backlogGeneration = -1;
 
     private int lastSweepFillNumber;
     /** The last sweep began during a slow period. */
@@ -113,14 +114,20 @@ public final class FirmAccount {
         }
         backlog.addBytes(recordBytes, limits.endPosition + recordBytes, limits.committedPosition);
         backlogResponseCount += responseCount;
+        if (backlogGeneration != limits.backlogGeneration) {
+            backlogGeneration = limits.backlogGeneration;
+            limits.backlogFirmCount++;
+        }
     }
 
     /** Tells whether the firm's uncommitted responses would fill a storage budget if they went on. No leader can tell that. */
     boolean exceedsBacklogShare() {
-        return backlogResponseCount >= FairShare.MIN_REFUSAL_COUNT
-                && Math.min(backlog.estimateBytes(limits.committedPosition), (double) limits.getBacklogBytes())
-                                / FairShare.REFUSALS_TO_FREE_RATIO
-                        > Math.max(0, limits.getFreeBacklogBytes());
+        if (backlogResponseCount < FairShare.MIN_REFUSAL_COUNT) {
+            return false;
+        }
+        double byteCount = Math.min(backlog.estimateBytes(limits.committedPosition), (double) limits.getBacklogBytes());
+        return byteCount > limits.getMinFirmBacklogBytes()
+                && byteCount / FairShare.REFUSALS_TO_FREE_RATIO > limits.getFreeBacklogBytes();
     }
 
     /** A lower spread takes effect only after a quarter of the last one's validity, so that a short pause gains nothing. */

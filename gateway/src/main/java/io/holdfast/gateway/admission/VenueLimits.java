@@ -8,6 +8,9 @@ public final class VenueLimits {
     /** A leader repeats a restriction for as long as it holds. One of an earlier release sends nothing to end it. */
     private static final long VALIDITY_NS = 1_000_000_000L;
 
+    /** The firms with a backlog share this part of its limit equally, on top of it. */
+    private static final int MIN_BACKLOG_DIVISOR = 8;
+
     /** The reports per second that one firm may cause, or 0 for no limit. */
     int firmWorkRate;
 
@@ -22,6 +25,12 @@ public final class VenueLimits {
     // Of the gateway's record stream.
     long committedPosition;
     long endPosition;
+
+    /** Rises whenever the gateway has no backlog. */
+    long backlogGeneration;
+
+    /** The firms that have added to the backlog in this generation. */
+    int backlogFirmCount;
 
     private long lastUpdateNs;
 
@@ -50,6 +59,10 @@ public final class VenueLimits {
     /** Only a leader ends a restriction. {@code backlogBytes} of uncommitted records will take storage once they commit. */
     public void updateRestrictions(long backlogBytes, long leaderlessNs, long nowNs) {
         this.backlogBytes = backlogBytes;
+        if (backlogBytes == 0) {
+            backlogGeneration++;
+            backlogFirmCount = 0;
+        }
         if (leaderlessNs > 0 && nowNs - leaderlessNs < expiryNs) {
             expiryNs = nowNs + VALIDITY_NS;
         }
@@ -81,6 +94,11 @@ public final class VenueLimits {
 
     long getBacklogBytes() {
         return backlogBytes;
+    }
+
+    /** Returns the bytes that a firm may always have, because other firms' queued requests can take all of the room. */
+    long getMinFirmBacklogBytes() {
+        return maxBacklogBytes / MIN_BACKLOG_DIVISOR / Math.max(1, backlogFirmCount);
     }
 
     /** Returns how many more bytes of uncommitted records the budgets have room for. The result may be negative. */

@@ -15,9 +15,6 @@ import org.agrona.collections.Int2IntHashMap;
 
 /** Reads back the held requests that no other node is known to have stored, one batch at a time. */
 final class CopyBacklog {
-    /** A batch ID is sent as an endPosition, which a holder echoes. It is above every position of the record stream. */
-    private static final long FIRST_BATCH_ID = 1L << 62;
-
     private static final int MAX_ENTRIES_PER_STEP = 1024;
 
     private final RecordStream records;
@@ -30,7 +27,6 @@ final class CopyBacklog {
     /** By session: the last epoch with a request that is not held, because its connection had closed. */
     private final Int2IntHashMap closedEpochs = new Int2IntHashMap(-1);
 
-    private long batchId = FIRST_BATCH_ID;
     private long startPosition;
     private long position;
     private long endPosition;
@@ -44,7 +40,7 @@ final class CopyBacklog {
     }
 
     static boolean isBatchId(long storedPosition) {
-        return storedPosition >= FIRST_BATCH_ID;
+        return storedPosition >= CopyStore.BACKLOG_POSITION_BASE;
     }
 
     /** The range must follow the earlier ones. */
@@ -61,8 +57,9 @@ final class CopyBacklog {
         return batch.isEmpty() && position >= endPosition;
     }
 
+    /** A batch ID is sent as an endPosition, which a holder echoes. It is above every position of the record stream. */
     long getBatchId() {
-        return batchId;
+        return CopyStore.BACKLOG_POSITION_BASE + position;
     }
 
     long getBatchAgeNs(long nowNs) {
@@ -73,7 +70,7 @@ final class CopyBacklog {
     ByteQueue readBatch() {
         if (records.getCommittedPosition() >= position) {
             position = records.getCommittedPosition();
-            onStored(batchId);
+            batch.consumeTo(batch.getTail());
         }
         if (!batch.isEmpty()) {
             return batch;
@@ -109,9 +106,8 @@ final class CopyBacklog {
     }
 
     void onStored(long storedBatchId) {
-        if (storedBatchId == batchId && !batch.isEmpty()) {
+        if (storedBatchId == getBatchId()) {
             batch.consumeTo(batch.getTail());
-            batchId++;
         }
     }
 }

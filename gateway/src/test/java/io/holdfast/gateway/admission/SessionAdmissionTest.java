@@ -67,16 +67,28 @@ class SessionAdmissionTest {
 
     @Test
     void suspendsAFirmOnlyWhileItsOwnResponsesAreUncommitted() {
-        for (int index = 0; index < 1000; index++) {
+        for (int index = 0; index < 2000; index++) {
             venue.setRecordPositions(0, 100L * index);
             admission.onGatewayResponse(1, 100);
         }
         exceedBacklogLimit(/* committedPosition= */ 0);
         assertThat(admission.isSuspended(nowNs)).isTrue();
 
-        exceedBacklogLimit(/* committedPosition= */ 100_000);
+        exceedBacklogLimit(/* committedPosition= */ 200_000);
 
         assertThat(admission.isSuspended(nowNs)).isFalse();
+    }
+
+    @Test
+    void suspendsNoLightFirmOnceAnotherHasTakenAllOfTheRoom() {
+        SessionAdmission heavy = new SessionAdmission(2, new FirmAccount(venue), venue);
+        admission.onGatewayResponse(/* responseCount= */ 200, /* recordBytes= */ 30_000);
+        heavy.onGatewayResponse(/* responseCount= */ 10_000, /* recordBytes= */ 2_000_000);
+
+        exceedBacklogLimit(/* committedPosition= */ 0);
+
+        assertThat(admission.isSuspended(nowNs)).isFalse();
+        assertThat(heavy.isSuspended(nowNs)).isTrue();
     }
 
     private void exceedBacklogLimit(long committedPosition) {

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +46,7 @@ class CopyCompactionTest implements LeaderChannel {
     private SimulatedNode node;
     private CopyStore store;
     private boolean hasLeader;
+    private long positionBase;
     private UnsafeBuffer pendingReply;
 
     @BeforeEach
@@ -58,8 +58,10 @@ class CopyCompactionTest implements LeaderChannel {
         node.start();
     }
 
-    @Test
-    void forwardsOnlyTheUncommittedCopiesOfAStandingBacklog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardsOnlyTheUncommittedCopiesOfAStandingBacklog(boolean isReadFromJournal) {
+        positionBase = isReadFromJournal ? CopyStore.BACKLOG_POSITION_BASE : 0;
         sendBatches(/* incarnation= */ 1, 1, BATCH_COUNT);
         assertThat(node.getDisk().getFileSize(PATH)).isLessThan(FileCompaction.MIN_PREFIX_BYTES);
 
@@ -136,7 +138,7 @@ class CopyCompactionTest implements LeaderChannel {
             int length = new HeldCopiesEncoder()
                     .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                     .incarnation(incarnation)
-                    .endPosition(number)
+                    .endPosition(positionBase + number)
                     .committedPosition(number - LAG_COUNT)
                     .hasLeader(Flag.TRUE)
                     .putRequests(batch, 0, BATCH_LENGTH)
