@@ -101,13 +101,24 @@ final class Election {
 
     void onStatus(Peer peer, long nowNs) {
         if (peer.isFenceTerm) {
-            replica.observeFence(peer.term);
+            observeFence(peer.term, nowNs);
         }
         if (replica.observeTerm(peer.term, nowNs)
                 && peer.index == replica.getLeaderIndex()
                 && peer.leaderIndex != peer.index) {
             startSuspicion(ElectionCause.STEP_DOWN, nowNs);
         }
+    }
+
+    /** Adopts a term that a fence began, which ends the current leader's. */
+    void observeFence(long term, long nowNs) {
+        if (term > replica.getTerm() && replica.getLeaderIndex() != ReplicatedLog.NO_NODE) {
+            onStepDown(nowNs);
+            if (term - replica.getTerm() > ReplicatedLog.MIN_RECOVERY_TERM_STEP) {
+                gate.onRecoveryThroughLeader();
+            }
+        }
+        replica.observeFence(term);
     }
 
     void onVoteRequest(int member, VoteRequestDecoder request, long nowNs) {
@@ -146,7 +157,7 @@ final class Election {
         }
     }
 
-    /** This replica has just given up its own leadership, and may win the next election. */
+    /** The leadership has just ended without a suspicion, and this replica may win the next election. */
     void onStepDown(long nowNs) {
         cause = ElectionCause.STEP_DOWN;
         detectionNs = 0;

@@ -361,7 +361,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void raiseRecoveryTerm(long minTerm) {
         if (minTerm > replica.getTerm() && (gate.isClosed() || isLeaderWithoutClients())) {
-            replica.observeFence(minTerm);
+            election.observeFence(minTerm, clock.getNanoTime());
             publishRole();
         }
     }

@@ -108,6 +108,11 @@ public final class RecoveryGate {
         }
     }
 
+    /** Notes a forced recovery that needed no gate opened, because old disks had elected a leader. */
+    public void onRecoveryThroughLeader() {
+        hasBeenForced = true;
+    }
+
     public long getForceCommandId() {
         return forceCommandId;
     }

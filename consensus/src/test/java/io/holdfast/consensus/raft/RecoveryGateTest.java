@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.consensus.ElectionCause;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.platform.simulation.DiskOperation;
@@ -526,6 +527,22 @@ class RecoveryGateTest {
         cluster.waitForCommits();
 
         assertThat(leader.isConfirmable(leader.getCommitIndex())).isFalse();
+    }
+
+    @Test
+    void confirmsWithoutGatewayOnEitherMemberAfterRecoveryThroughLeader() {
+        SimulatedCluster cluster = SimulatedCluster.startLoaded(1, 3);
+        int absent = cluster.findFollower(1);
+        cluster.getNode(absent).kill();
+        IntStream.range(0, 3).forEach(member -> cluster.getLog(member).setReachableClientCount(0));
+
+        cluster.getLog(cluster.findLeader()).raiseRecoveryTerm(2 * RaftLog.MIN_RECOVERY_TERM_STEP);
+        cluster.runFor(500 * MS);
+
+        assertThat(cluster.getLog(cluster.findLeader()).getLeaderChangeCount(ElectionCause.STEP_DOWN))
+                .isOne();
+        assertThat(IntStream.range(0, 3).filter(member -> member != absent).mapToObj(cluster::getLog))
+                .allMatch(log -> log.isConfirmable(log.getCommitIndex()));
     }
 
     @Test
