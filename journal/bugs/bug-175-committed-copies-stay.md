@@ -13,7 +13,8 @@ A batch that the gateway reads back from its journal carries its stream position
 
 A compaction's rename must be durable before the next copy is confirmed, also if the holder has restarted in between. So each process syncs the directory at its first write.
 
-**Not done:** A Logon still waits for the uncommitted copies of other sessions. Only an outage leaves many of those.
+**Not done:** A Logon still waits for the uncommitted copies of other sessions. Only an outage leaves many of those. No file is compacted while over 32 MiB are
+uncommitted, because its writes wait for the copy. After an outage of 5 s under a continuing flood, the journal so reached 418 MB. Segment files would end that.
 
 **Test:** `CopyCompactionTest` and `RecordStreamTest.dropsTheCommittedEntriesOfAStandingBacklogAndKeepsTheOthers`.
 
