@@ -12,6 +12,10 @@
 
 **What failed.** The first fix never saw the Rejects. The broker's kernel had taken nearly all of 13,000 fills, and the venue closed the connection as a slow reader's after 13 s. `LateRejectReader` now reads on. For the same reason, setting SendingTime at the socket write would not have helped.
 
-**What remains.** A Reject that is lost with its connection. Engines gap-fill it.
+A model that tested the fix then showed that engines check SendingTime before MsgSeqNum. A new fill that passed a resend was rejected first, which confirmed the unread resend.
+Such a Reject now confirms nothing, if the resend is unfinished or has at most 4,096 messages (`repeatsAResendIfANewReportIsRejectedAheadOfIt`).
+
+**What remains.** A Reject that is lost with its connection, since engines gap-fill it. And a pause after a longer resend is completely written: its Reject looks like that of
+a message which was queued during the resend. The lowest RefSeqNum until the connection ends would tell them apart.
 
 **Cost.** One reconnection for such a broker, and at most one half-closed socket for each session.

@@ -140,6 +140,24 @@ class ConfirmationScenarioTest {
     }
 
     @Test
+    void repeatsAResendIfANewReportIsRejectedAheadOfIt() {
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(2);
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("2", "7=3|16=0");
+        venue.waitForMessage("14=2");
+        venue.fillOrder(1);
+        venue.broker.sendMessage("3", "45=" + getSeqNum(venue.waitForMessage("14=3")) + "|373=10");
+        venue.waitForMessage("35=5");
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(listRepeatedQuantities()).containsExactly("0", "1", "2", "3");
+    }
+
+    @Test
     void keepsARejectBehindAResendRequestThatTheNetworkDelays() {
         sendMalformedOrderAheadOfAGap();
         venue.runForMs(800);

@@ -755,7 +755,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return false;
         }
         long seqNum = message.getLong(Tags.REF_SEQ_NUM);
-        long firstSeqNum = seqNum >= 1 && seqNum < outbound.getNextSeqNum() ? delivery.onSendingTimeReject(seqNum) : 0;
+        long firstSeqNum = seqNum >= 1 && seqNum < outbound.getNextSeqNum()
+                ? delivery.onSendingTimeReject(seqNum, resender.mayPrecedeResend(seqNum, grant.replySeqNum()))
+                : 0;
         if (firstSeqNum == 0) {
             return false;
         }

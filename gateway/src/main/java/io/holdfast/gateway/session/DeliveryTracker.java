@@ -169,12 +169,17 @@ final class DeliveryTracker {
     /**
      * The broker has discarded {@code seqNum} for its SendingTime, so no later answer confirms anything. Returns the MsgSeqNum from
      * which the messages must repeat, or 0 if they already do.
+     *
+     * @param mayPrecedeResend whether the engine may have rejected it above its gap, which then proves nothing about the earlier messages
      */
-    long onSendingTimeReject(long seqNum) {
+    long onSendingTimeReject(long seqNum, boolean mayPrecedeResend) {
         if (hasRejectedOutput || seqNum < repeatedEndSeqNum) {
             return 0;
         }
         hasRejectedOutput = true;
+        if (mayPrecedeResend) {
+            return Math.min(seqNum, confirmedSeqNum + 1);
+        }
         return hasGap() ? Math.min(seqNum, gapBeginSeqNum) : seqNum;
     }
 
