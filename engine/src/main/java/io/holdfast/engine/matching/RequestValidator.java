@@ -133,7 +133,7 @@ final class RequestValidator {
         if (reason != Reason.NONE) {
             return reason;
         }
-        if (instrument == null && !request.symbol.isEmpty()) {
+        if (instrument == null && (!request.symbol.isEmpty() || request.hasInstrumentMismatch)) {
             return request.hasInstrumentMismatch ? Reason.INSTRUMENT_MISMATCH : Reason.UNKNOWN_SYMBOL;
         }
         if (request.side != FixCodes.BOTH_SIDES && !FixCodes.isSupportedSide(request.side)) {

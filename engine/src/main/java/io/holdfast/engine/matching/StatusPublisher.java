@@ -10,6 +10,7 @@ import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class StatusPublisher {
 
     /** Passing this many sessions or changes without a report counts as one step. */
     private static final int VISITS_PER_STEP = 16;
+
+    /** The change of every trading instrument's status at an open or close. */
+    private static final int HOURS_CHANGE = RequestType.SECURITY_STATUS.value();
 
     private final RegionView queue;
     private final MatchingState state;
@@ -74,8 +78,12 @@ final class StatusPublisher {
         }
     }
 
-    void onVenueOpenedOrClosed() {
+    /** Unless {@code hasNewState}, only the time of the next open or close has changed. */
+    void onVenueOpenedOrClosed(boolean hasNewState) {
         addChange(RequestType.TRADING_SESSION_STATUS, 0);
+        if (hasNewState && state.rules.publishesHoursInSecurityStatus()) {
+            addChange(RequestType.SECURITY_STATUS, 0);
+        }
     }
 
     /** {@code previous} is null for a new instrument. */
@@ -101,16 +109,21 @@ final class StatusPublisher {
         for (int visitCount = 0; visitCount < maxStepCount * VISITS_PER_STEP && hasWork(); ) {
             int sessionId = queue.getInt(NEXT_SESSION);
             int changeIndex = queue.getInt(NEXT_CHANGE);
-            boolean isReported = false;
+            int reportCount = 0;
             if (queue.getInt(PASS_END) == 0 || !state.policies.isDefined(sessionId)) {
                 startNextPass();
             } else if (changeIndex == queue.getInt(PASS_END) || !subscriptions.mayBeSubscribed(sessionId)) {
                 moveToSession(sessionId + 1);
             } else {
                 queue.putInt(NEXT_CHANGE, changeIndex + 1);
-                isReported = reportChange(sessionId, queue.getInt(toAddress(changeIndex)));
+                int change = queue.getInt(toAddress(changeIndex));
+                if (change == HOURS_CHANGE) {
+                    reportCount = reportHoursChange(sessionId);
+                } else if (reportChange(sessionId, change)) {
+                    reportCount = 1;
+                }
             }
-            visitCount += isReported ? VISITS_PER_STEP : 1;
+            visitCount += Math.max(1, reportCount * VISITS_PER_STEP);
         }
     }
 
@@ -135,6 +148,19 @@ final class StatusPublisher {
     private void moveToSession(int sessionId) {
         queue.putInt(NEXT_SESSION, sessionId);
         queue.putInt(NEXT_CHANGE, queue.getInt(PASS_START));
+    }
+
+    /** Returns how many subscriptions it has visited. A session that is only configured has the TradingSessionStatus instead. */
+    private int reportHoursChange(int sessionId) {
+        MutableInteger subscriptionCount = new MutableInteger();
+        subscriptions.forEachSubscribedInstrument(sessionId, RequestType.SECURITY_STATUS, instrumentIndex -> {
+            subscriptionCount.increment();
+            Instrument instrument = state.instruments.getInstrument(instrumentIndex);
+            if (!instrument.halted() && !instrument.isInAuction()) {
+                reportChange(sessionId, instrumentIndex << Byte.SIZE | RequestType.SECURITY_STATUS.value());
+            }
+        });
+        return subscriptionCount.get();
     }
 
     /** Returns whether the session is subscribed to {@code change}. */

@@ -22,8 +22,9 @@ public final class VenueControls {
 
     /** Opens or closes the venue as the calendar says. It must precede the commands of each entry. */
     public void advanceTime(long timestampNs) {
+        boolean wasOpen = state.hours.isOpen();
         if (state.hours.advanceTime(timestampNs)) {
-            onVenueOpenedOrClosed();
+            onVenueOpenedOrClosed(wasOpen != state.hours.isOpen());
         }
     }
 
@@ -126,14 +127,14 @@ public final class VenueControls {
         advanceTime(timestampNs);
     }
 
-    private void onVenueOpenedOrClosed() {
-        statusPublisher.onVenueOpenedOrClosed();
+    private void onVenueOpenedOrClosed(boolean hasNewState) {
+        statusPublisher.onVenueOpenedOrClosed(hasNewState);
         state.bookEvents.setVenueOpen(state.hours.isOpen());
     }
 
     private void setDataLossTimeNs(long timeNs) {
         if (state.hours.setDataLossTimeNs(timeNs)) {
-            onVenueOpenedOrClosed();
+            onVenueOpenedOrClosed(/* hasNewState= */ true);
         }
     }
 }

@@ -5,9 +5,11 @@ import static io.holdfast.engine.matching.TestRequest.createBuy;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.MarketStatus;
 import io.holdfast.protocol.TradingCalendar;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.InstrumentPhase;
+import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
 import java.time.DayOfWeek;
 import java.util.List;
@@ -78,6 +80,23 @@ class CalendarChangeTest {
         finishPass();
 
         assertThat(fixture.applyDueUncrosses()).hasSize(2);
+    }
+
+    @Test
+    void statusSubscriptionReportsEachOpenAndClose() {
+        fixture.defineCalendar(createCalendar(10, 100, 0));
+        TestRequest subscription = new TestRequest(RequestType.SECURITY_STATUS, 0, "")
+                .withOrigClOrdId("S")
+                .withSide((char) MarketStatus.SUBSCRIBE);
+
+        fixture.submitRequests(subscription);
+
+        advanceToSecond(10);
+        assertThat(fixture.finishBackgroundWork()).map(TestReport::origClOrdId).containsExactly("S");
+        fixture.defineCalendar(createCalendar(10, 200, 0));
+        assertThat(fixture.finishBackgroundWork()).isEmpty();
+        advanceToSecond(200);
+        assertThat(fixture.finishBackgroundWork()).map(TestReport::origClOrdId).containsExactly("S");
     }
 
     /** Any phase meets any calendar. The book then uncrosses within the new hours, unless they have ended. */

@@ -69,7 +69,10 @@ class InstrumentIdentifiersTest {
             broker.expectResponse(Orders.formatCancel("P", "B", "EQNR") + "|48=DE0007164600|22=4", "150=4");
             broker.expectResponse(Orders.formatMassCancel("M", "530=1|48=DE0007164600|22=4"), "35=r|531=1");
             broker.expectMessage("150=4|11=K");
+            broker.expectResponse(Orders.formatMassCancel("Q", "530=7|207=XSTO"), "35=r|530=7|531=0");
+            broker.expectResponse(Orders.formatMassCancel("R", "530=7" + ISIN), "35=r|530=7|531=0");
             broker.expectResponse(Orders.formatStatus("A", "EQNR"), "39=0");
+            broker.expectResponse(Orders.formatMassCancel("S", "530=7|207=XOSL"), "35=r|531=7");
             broker.assertNoSessionMessage("3");
         }
         assertThat(runCommand(cluster, "instruments", "list", "--json").assertExitCode(0))

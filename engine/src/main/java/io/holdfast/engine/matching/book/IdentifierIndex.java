@@ -8,11 +8,14 @@ import io.holdfast.engine.memory.PagedRegion;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.InstrumentIdentifiers;
 import io.holdfast.protocol.sbe.RequestType;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The instruments' ISINs, currencies and MICs: replicated records, and a heap index that applies those of a request. */
 final class IdentifierIndex {
@@ -25,6 +28,9 @@ final class IdentifierIndex {
 
     /** An instrument stays under an ISIN that it no longer has, so each candidate is compared. */
     private final Long2ObjectHashMap<IntArrayList> indexesByIsinHash = new Long2ObjectHashMap<>();
+
+    /** The codes of one instrument for each pair of currency and MIC, or null after a definition. */
+    private @Nullable List<IdentifierCodes> codesOfMarkets;
 
     IdentifierIndex(StateMemory memory, SymbolTable symbols) {
         this.records = memory.getRegion("matching.instruments.identifiers");
@@ -51,6 +57,7 @@ final class IdentifierIndex {
         IdentifierCodes codes = IdentifierCodes.of(
                 instrument.identifiers().withDefaultIsin(instrument.symbol().toString()));
         codesByIndex.put(instrument.index(), codes);
+        codesOfMarkets = null;
         if (codes.hasIsin()) {
             IntArrayList indexes =
                     indexesByIsinHash.computeIfAbsent(codes.getIsinHash(), (long _) -> new IntArrayList());
@@ -88,6 +95,15 @@ final class IdentifierIndex {
         }
     }
 
+    /** A mass request for all symbols cannot honour identifiers that only some instruments have. */
+    void checkScopeOfAllSymbols(Request request) {
+        if (request.symbol.isEmpty()
+                && (request.type == RequestType.MASS_CANCEL || request.type == RequestType.MASS_STATUS)) {
+            request.hasInstrumentMismatch = request.identifiers.hasIsin()
+                    || getCodesOfMarkets().stream().anyMatch(request.identifiers::contradicts);
+        }
+    }
+
     void selectIfMatching(Request request, int index) {
         if (matchesIsin(index, request.identifiers)) {
             selectInstrument(request, index);
@@ -103,6 +119,15 @@ final class IdentifierIndex {
     private boolean matchesIsin(int index, IdentifierCodes requested) {
         IdentifierCodes codes = getCodes(index);
         return codes.hasIsin() && codes.hasSameIsin(requested) && !codes.contradicts(requested);
+    }
+
+    private List<IdentifierCodes> getCodesOfMarkets() {
+        if (codesOfMarkets == null) {
+            Long2ObjectHashMap<IdentifierCodes> codesByMarket = new Long2ObjectHashMap<>();
+            codesByIndex.values().forEach(codes -> codesByMarket.put(codes.getMarketKey(), codes));
+            codesOfMarkets = new ArrayList<>(codesByMarket.values());
+        }
+        return codesOfMarkets;
     }
 
     private boolean isListedIsin(IdentifierCodes requested) {

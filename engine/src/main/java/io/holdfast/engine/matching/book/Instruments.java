@@ -129,6 +129,9 @@ public final class Instruments {
     public void applyIdentifiers(Request request) {
         if (request.tryTakeIdentifiers()) {
             identifierIndex.applyIdentifiers(request, /* comparesIsinAlone= */ version.isAtLeast(ClusterVersion.V6));
+            if (version.isAtLeast(ClusterVersion.V6)) {
+                identifierIndex.checkScopeOfAllSymbols(request);
+            }
         }
     }
 

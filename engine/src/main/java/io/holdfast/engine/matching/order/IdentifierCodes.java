@@ -3,6 +3,7 @@ package io.holdfast.engine.matching.order;
 import io.holdfast.engine.matching.table.ByteArrays;
 import io.holdfast.engine.matching.table.Text;
 import io.holdfast.protocol.InstrumentIdentifiers;
+import org.agrona.collections.Hashing;
 
 /** {@link InstrumentIdentifiers} as words, so that a request's are compared without an allocation. An absent one is 0. */
 public final class IdentifierCodes {
@@ -32,6 +33,11 @@ public final class IdentifierCodes {
 
     public long getIsinHash() {
         return Text.mixWords(isinHead, isinTail | 1L << Integer.SIZE);
+    }
+
+    /** Is equal for the same currency and MIC. */
+    public long getMarketKey() {
+        return Hashing.compoundKey(currency, mic);
     }
 
     public boolean hasSameIsin(IdentifierCodes other) {

@@ -119,6 +119,11 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V6);
     }
 
+    /** Otherwise a subscription to a SecurityStatus omits the venue's open and close. */
+    public boolean publishesHoursInSecurityStatus() {
+        return isActive(ClusterVersion.V6);
+    }
+
     /** A market buy precedes a limit buy with the same level key. */
     public boolean separatesMarketOrdersFromHighestBid() {
         return isActive(ClusterVersion.V6);

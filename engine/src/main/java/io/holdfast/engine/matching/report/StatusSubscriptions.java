@@ -9,6 +9,7 @@ import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Hashing;
 
 /** Each session's subscriptions to the trading session, to one instrument's status, and to the list of instruments. */
@@ -130,6 +131,18 @@ public final class StatusSubscriptions {
         attributes.loadAttributes(
                 requestId == 0 ? 0 : subscriptions.getInt(subscription, ATTRIBUTES), target.attributes);
         return requestId != 0 || (isConfigured(target.sessionId) && target.type != RequestType.SECURITY_LIST);
+    }
+
+    /** Passes the instrument index of each of the session's own subscriptions of {@code type}, the latest first. */
+    public void forEachSubscribedInstrument(int sessionId, RequestType type, IntConsumer action) {
+        for (int subscription = sessions.getInt(sessionId, FIRST_SUBSCRIPTION);
+                subscription != 0;
+                subscription = subscriptions.getInt(subscription, NEXT_IN_SESSION)) {
+            int subject = (int) subscriptions.getLong(subscription, KEY);
+            if ((subject & 0xFF) == type.value() && subscriptions.getInt(subscription, REQUEST_ID) != 0) {
+                action.accept(subject >>> Byte.SIZE);
+            }
+        }
     }
 
     private boolean loadRequestedSubscription(Request target, int instrumentIndex) {
