@@ -11,6 +11,7 @@ import io.holdfast.engine.matching.history.HistoryConfig;
 import io.holdfast.matcher.MatcherOptions;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ class OrderHistoryScenarioTest {
     /** Coprime to ORDER_COUNT, so that the queries name each order once, and consecutive ones name different blocks. */
     private static final int QUERY_STRIDE = 7;
 
+    private static final long MAX_READ_TIME_NS = 20 * MILLISECOND_NS;
     private static final String COMPRESSED_PREFIX = "state/compressed-";
     private static final MatcherSettings SETTINGS = new MatcherSettings(
             MatcherSettings.DEFAULT.sequenceLease(),
@@ -60,6 +62,35 @@ class OrderHistoryScenarioTest {
             queryOrders(index, index + 100);
         }
         assertThat(simulator.getNowNs() - startNs).isLessThan(1000 * MILLISECOND_NS);
+    }
+
+    /** A read is charged only once the engine has reached it, when the firm's whole burst is already in the log. */
+    @Test
+    void aBurstOfOldClOrdIdsDelaysAnotherFirmByOnlyAFewReads() {
+        finishOrders();
+        ScriptedBroker otherBroker = new ScriptedBroker(simulator, plan.createBroker(1));
+        otherBroker.logOn(true);
+        cluster.waitUntil("the Logon", () -> !otherBroker.takeMessages().isEmpty());
+        cluster.matchers.forEach(
+                matcher -> matcher.node.getDisk().setWorkerJitter("history-reader-", MAX_READ_TIME_NS));
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            broker.queueMessage("D", "11=" + index * QUERY_STRIDE % ORDER_COUNT + "|55=SYM0|54=1|38=10|40=2|44=5");
+        }
+        broker.flushOutput();
+        simulator.runFor(50 * MILLISECOND_NS);
+
+        long startNs = simulator.getNowNs();
+        otherBroker.queueMessage("D", "11=OTHER|55=SYM0|54=1|38=10|40=2|44=5");
+        otherBroker.flushOutput();
+        cluster.waitUntil(
+                "the other firm's outcome",
+                () -> otherBroker.takeMessages().stream()
+                        .anyMatch(message -> message.contains("|150=0|") || message.contains("|35=j|")));
+
+        long waitNs = simulator.getNowNs() - startNs;
+        KnownIssue.expectFailure(
+                "the other firm's wait",
+                () -> assertThat(waitNs).as("the other firm's wait").isLessThan(3 * MAX_READ_TIME_NS));
     }
 
     @Test
@@ -128,7 +159,9 @@ class OrderHistoryScenarioTest {
 
     private static ClusterPlan createPlan() {
         ClusterPlan base = Scenarios.createPlan(ClusterPlan.createConfig(3, 1, SETTINGS, GatewaySettings.DEFAULT)
-                .withDefinitions(List.of(ClusterPlan.createSession(0)), ClusterPlan.createInstruments(1)));
+                .withDefinitions(
+                        List.of(ClusterPlan.createSession(0), ClusterPlan.createSession(1)),
+                        ClusterPlan.createInstruments(1)));
         MatcherOptions small = MatcherOptions.createForSimulation();
         MatcherOptions options = new MatcherOptions(
                 small.engineConfig().withHistory(new HistoryConfig(0, 4, 64, 16, 32)),
