@@ -10,7 +10,7 @@
 
 **Test.** `ConfirmationScenarioTest.repeatsTheReportsFromOneThatIsRejectedForItsSendingTime` and `repeatsAReportThatAPausedEngineRejectsAfterItsDisconnection`.
 
-**What failed.** The first fix never saw the Rejects. The broker's kernel had taken nearly all of 13,000 fills, and the venue closed the connection as a slow reader's after 13 s. `LateRejectReader` now reads on. For the same reason, setting SendingTime at the socket write would not have helped.
+**What failed.** The first fix never saw the Rejects. The broker's kernel had taken nearly all of 13,000 fills, and the venue closed the connection as a slow reader's after 13 s. `LateRejectReader` now reads on, until the first request: a model showed that a broker otherwise sent its cancels into that socket unawares. For the same reason, setting SendingTime at the socket write would not have helped.
 
 A model that tested the fix then showed that engines check SendingTime before MsgSeqNum. A new fill that passed a resend was rejected first, which confirmed the unread resend.
 Such a Reject now confirms nothing, if the resend is unfinished or has at most 4,096 messages (`repeatsAResendIfANewReportIsRejectedAheadOfIt`).

@@ -13,7 +13,8 @@ would repeat less, but each TestRequest holds its session's output for one commi
 connection asks for an earlier one's reports. Each TestRequest remembers the output before it, because a slow reader answers long after later reports were written.
 
 **A broker's Logout** is answered after the TestRequest's answer. Sending both at once would save a round trip, but the gateway would have to keep
-the session open after its Logout, while the broker may already log on again.
+the session open after its Logout, while the broker may already log on again. A session with cancel-on-disconnect and open orders gets no
+such TestRequest: a model showed that its orders traded during the wait.
 
 **Loops of resets.** Reports repeat as one run, whatever their number, but each notice or reject takes a stored record. So those that are
 already repeats repeat again only as far as the last 64 runs. Even one run for each Logon is too much for a suspended firm, whose repeats are waived once written.

@@ -158,6 +158,18 @@ class ConfirmationScenarioTest {
     }
 
     @Test
+    void delaysNoCancelOnDisconnectForAConfirmation() {
+        venue = new SessionVenue(Policy.CANCEL_ON_DISCONNECT);
+
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.runForMs(900);
+
+        assertThat(venue.listAllMessages().getLast()).contains("|35=5|", "|34=3|");
+        assertThat(venue.cluster.findLeader().orElseThrow().getGauge("resting_orders"))
+                .isZero();
+    }
+
+    @Test
     void keepsARejectBehindAResendRequestThatTheNetworkDelays() {
         sendMalformedOrderAheadOfAGap();
         venue.runForMs(800);

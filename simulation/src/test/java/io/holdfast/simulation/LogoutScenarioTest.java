@@ -28,9 +28,8 @@ class LogoutScenarioTest {
         venue.broker.sendMessage(msgType, fields);
         venue.broker.sendMessage("5", "58=Bye");
 
-        venue.runForMs(900);
-        venue.answerTestRequest();
-        venue.runForMs(100);
+        // The Logout may wait 1 s for the answer to a TestRequest.
+        venue.runForMs(2000);
 
         assertThat(venue.broker.listMessages(expectedField).size()).isEqualTo(ORDER_COUNT);
         assertThat(venue.listAllMessages().getLast()).contains("|35=5|");

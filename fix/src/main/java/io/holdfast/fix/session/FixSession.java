@@ -357,6 +357,7 @@ public final class FixSession {
     private boolean tryRequestConfirmation(long nowNs) {
         if (endReason != DisconnectReason.LOGOUT_BY_BROKER
                 || confirmationRequestNs != NEVER
+                || host.hasOrdersToCancel()
                 || !host.hasUnconfirmedOutput()) {
             return false;
         }

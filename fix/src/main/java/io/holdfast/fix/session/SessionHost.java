@@ -63,6 +63,11 @@ public interface SessionHost extends GapQueueBudget {
         return false;
     }
 
+    /** Tells whether the end of the connection cancels an open order, so that no TestRequest may delay it. */
+    default boolean hasOrdersToCancel() {
+        return false;
+    }
+
     /** Tells whether the venue's last TestRequest is unanswered. */
     default boolean awaitsTestResponse() {
         return false;

@@ -653,6 +653,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     @Override
+    public boolean hasOrdersToCancel() {
+        return entry.getDefinition().cancelOnDisconnect() && getOpenOrderCount() > 0;
+    }
+
+    @Override
     public boolean awaitsTestResponse() {
         return delivery.awaitsTestResponse();
     }

@@ -1,6 +1,7 @@
 package io.holdfast.gateway.session;
 
 import io.holdfast.fix.codec.FixMessage;
+import io.holdfast.fix.codec.MsgTypes;
 import io.holdfast.gateway.broker.BrokerSocket;
 import io.holdfast.gateway.broker.SocketListener;
 import java.util.function.Predicate;
@@ -10,8 +11,8 @@ import java.util.function.Predicate;
  * Reject tells that it has discarded a message there for its SendingTime. Nothing else of that input has an effect.
  */
 final class LateRejectReader implements SocketListener {
-    /** Far more than the Heartbeats of the 120 s after which stock engines discard a message. */
-    private static final int MAX_MESSAGE_COUNT = 1024;
+    /** More than the Heartbeats of the 120 s after which stock engines discard a message. */
+    private static final int MAX_MESSAGE_COUNT = 256;
 
     private final BrokerSocket socket;
     private final Predicate<FixMessage> tryScheduleRepeat;
@@ -41,7 +42,10 @@ final class LateRejectReader implements SocketListener {
 
     @Override
     public void onMessage(FixMessage message, int offset, int length) {
-        if (tryScheduleRepeat.test(message) || ++messageCount == MAX_MESSAGE_COUNT) {
+        // A broker that sends a request must notice the disconnection, so that it resends the request.
+        if (tryScheduleRepeat.test(message)
+                || !MsgTypes.isSessionMessage(message.getMsgType())
+                || ++messageCount == MAX_MESSAGE_COUNT) {
             closeSocket();
         }
     }

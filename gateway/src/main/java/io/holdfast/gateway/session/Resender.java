@@ -136,7 +136,7 @@ final class Resender implements Fetch {
 
     /** Tells whether the new message {@code seqNum} may have reached the broker ahead of a part of a resend. */
     boolean mayPrecedeResend(long seqNum, long replySeqNum) {
-        if (seqNum < endResentSeqNum) {
+        if (seqNum < replySeqNum) {
             return false;
         }
         // A much later message follows many that were accepted. To repeat those too could keep a slow engine from ever
