@@ -5,7 +5,6 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.platform.DataDirectory;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.FileStatus;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +46,7 @@ public record MoveTarget(Path directory) {
     public static void requireOutsideDataDirectories(Path directory) {
         if (FileStatus.isPresent(directory.resolve(ArchiveFile.OWNER_MARKER_NAME))
                 || Stream.iterate(directory.toAbsolutePath().normalize(), Objects::nonNull, Path::getParent)
-                        .anyMatch(ancestor -> Files.isRegularFile(ancestor.resolve(DataDirectory.IDENTITY_FILE)))) {
+                        .anyMatch(ancestor -> FileStatus.isPresent(ancestor.resolve(DataDirectory.IDENTITY_FILE)))) {
             throw new IllegalArgumentException("--to " + directory + " lies in a node's data directory");
         }
     }
