@@ -11,6 +11,8 @@ those once, as overtaken requests: a cancel reaches only an order from before th
 
 **Test.** `SequenceRepairScenarioTest.answersARequestThatAPausedGatewayHasNotReadAtAScheduledReset`.
 
+**What failed.** The first fix waited for the later epoch. A model showed that after a short pause the request for a handover comes first, which closed the socket unread.
+
 **What remains.** A gateway that crashes, input beyond one read of the socket, and a reset by 141=Y. The state of a later epoch does not tell that from an
 operator's lower number.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The purge went up to the delivered position, and confirmed everything before a purged report.
 
-**Fix.** From cluster version 6 it stops at the confirmed position. A session's change of firm or kind requires that position too.
+**Fix.** From cluster version 6 it stops at the first unconfirmed report that it keeps. To stop at the confirmed position failed: it freed nothing of a flood that was never confirmed. A session's change of firm or kind requires the confirmed position.
 
-**Test.** `ReportRepairTest.purgeSparesTheReportsThatAreWrittenButUnconfirmed`.
+**Test.** `ReportRepairTest.purgeStopsAtAnUnconfirmedReportThatStays`.
 
-**Cost.** A purge frees nothing of a firm that has answered no TestRequest.
+**Cost.** A purge frees nothing behind an unconfirmed report on an accepted order.

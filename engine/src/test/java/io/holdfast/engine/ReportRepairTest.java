@@ -239,9 +239,9 @@ class ReportRepairTest {
     }
 
     @Test
-    void purgeSparesTheReportsThatAreWrittenButUnconfirmed() {
+    void purgeStopsAtAnUnconfirmedReportThatStays() {
         Member member = new Member(ClusterVersion.V6);
-        TestSession flooder = member.addFlood(/* confirmedIndex= */ 1804);
+        TestSession flooder = member.addFlood(/* confirmedIndex= */ 1803);
 
         member.purgeFlood(flooder);
 

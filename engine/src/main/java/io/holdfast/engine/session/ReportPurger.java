@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.LongLongConsumer;
 
 /**
- * Marks the confirmed status answers and refusals of one disabled firm as purged. Its steps are driven by the log, and each
+ * Marks the delivered status answers and refusals of one disabled firm as purged. Its steps are driven by the log, and each
  * replica's next snapshots drop the records from its files.
  */
 public final class ReportPurger implements PurgedRecords {
@@ -87,17 +87,23 @@ public final class ReportPurger implements PurgedRecords {
         long firstIndex = Math.max(
                 cursor.getValue(0, REPORT_INDEX),
                 streams.findReportIndex(sessionId, cursor.getValue(0, START_POSITION)));
-        long endIndex = Math.min(firstIndex + VISITS_PER_STEP, table.getWaivableReportIndex(sessionId) + 1);
+        long endIndex = Math.min(firstIndex + VISITS_PER_STEP, table.getDeliveredReportIndex(sessionId) + 1);
         for (long reportIndex = firstIndex; reportIndex < endIndex; reportIndex++) {
+            if (reportIndex > table.getWaivableReportIndex(sessionId) + 1) {
+                // An earlier report is unconfirmed and stays, so a repeat needs all from there on.
+                purgedSessionFlags.setFlag(sessionId, 0, true);
+                moveToSession(sessionId + 1);
+                return false;
+            }
             if (streams.tryPurgeReport(sessionId, reportIndex, cursor.getValue(0, START_POSITION))) {
                 segments.addPurgedRecord(streams.getLocator(sessionId, reportIndex));
-                // A purged report cannot be repeated. Before cluster version 6 it may be unconfirmed.
+                // A purged report cannot be repeated.
                 table.confirmations.waiveReports(sessionId, reportIndex);
             }
         }
         purgedSessionFlags.setFlag(sessionId, 0, true);
         cursor.setValue(0, REPORT_INDEX, endIndex);
-        if (endIndex > table.getWaivableReportIndex(sessionId)) {
+        if (endIndex > table.getDeliveredReportIndex(sessionId)) {
             moveToSession(sessionId + 1);
         }
         return false;

@@ -224,13 +224,19 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Handles the SessionState of a later epoch. After a scheduled reset no resend brings the unanswered requests, so they are held. */
     public void onLaterEpoch(SessionStateDecoder sessionState) {
         boolean isReset = sessionState.replySeqNum() < outbound.getNextSeqNum() && sessionState.resetLogonSeqNum() > 0;
-        if (isReset && client.getActiveVersion() >= ClusterVersion.V6) {
+        if (isReset) {
+            holdUnansweredRequests();
+        }
+        onTakenOver();
+    }
+
+    private void holdUnansweredRequests() {
+        if (client.getActiveVersion() >= ClusterVersion.V6) {
             if (isConnected()) {
                 socket.onReadable();
             }
             lateResponder.holdFencedRequests(flow, outbound);
         }
-        onTakenOver();
     }
 
     /** Handles a SessionState of this epoch. */
@@ -243,6 +249,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             flow.onSessionState(sessionState, outbound.getReportIndex());
         } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
             // The broker has left, and its new Logon waits for this epoch's closing record.
+            if (sessionState.handoverInboundSeqNum() == 0
+                    && entry.getDefinition().resetAtEndOfDay()) {
+                // That Logon is a reset, and may have fenced this epoch while the gateway was paused.
+                holdUnansweredRequests();
+            }
             disconnect(DisconnectReason.TAKEN_OVER, false);
         }
         scheduler.scheduleWork(this);
