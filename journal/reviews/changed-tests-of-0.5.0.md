@@ -1,6 +1,6 @@
 # Review: the tests and checks that changed in 0.5.0
 
-A model which wrote none of the changes made this review, by reading the diff from 28ecaef4 to 9cd64155. It ran nothing.
+A model which wrote none of the changes made this review, by reading the diff from 28ecaef4 to 5941d50c. It ran nothing.
 Quotations are from the external interface. *Looser* and *weakened* mean that none of its sentences allows the change.
 Added tests and assertions are omitted. No acceptance definition file or fixed seed changed.
 
@@ -10,17 +10,20 @@ Added tests and assertions are omitted. No acceptance definition file or fixed s
 | Limit by design: a reset waives a suspended firm's repeats, and all but 64 runs of notices and rejects | **Weakened** | "A reset waives only the resend of reports that the broker has confirmed". It is better than 0.4.0, but an open bug: `ConfirmationScenarioTest.boundsTheRejectsThatRepeatAtEveryReset` asserts the loss as correct. |
 | `guarantees.md`: a reset waives only what is confirmed | Stricter, but overstated | It omits those two exceptions, as does `fix-spec.md`. |
 | Limit by design: a report that is discarded for its SendingTime can be lost | **Weakened** | Such a report "is not lost either". Bug 142 names a fix for the long resend, so that case is not by design. It has no expected failure. |
-| `matching.md`: beyond 10,000 refills, an iceberg's hidden part trades ahead of later orders | **Weakened** | "every refill goes behind its price level". It is the cost of bug 148, and is not a known issue. Neither `ReferenceModel` nor `BookChecker` has the rule. |
-| Bug 178: a status request can still get 380=4 and then its answer | **Open, and not a known issue** | "While a majority runs it gets one response, not two." It has no expected failure. |
-| Known issues: requests at a paused gateway after 141=Y, a Logout before a cancel's outcome, `max_executed_notional` in a large uncross, a journal's growth, a learner that missed a recovery of 0.4.0 | Open bugs | The review found no expected failure for any of the five. The one in `SequenceRepairScenarioTest` became an assertion for the scheduled reset only. |
+| `matching.md`: beyond 10,000 refills, an iceberg's hidden part trades ahead of later orders | **Weakened** | "every refill goes behind its price level". It is the cost of bug 148, and a known issue without an expected failure. Neither `ReferenceModel` nor `BookChecker` has the rule. |
+| Bug 178: a status request can still get 380=4 and then its answer | Open bug | "While a majority runs it gets one response, not two." The README names it for old orders, but `known-issues.md` does not. It has no expected failure. |
+| Known issues: requests at a paused gateway after 141=Y or beyond about 1,800, a Logout before a cancel's outcome, `max_executed_notional` in a large uncross, a journal's growth, a learner that missed a recovery of 0.4.0 | Open bugs | The review found no expected failure for any of the five. The one in `SequenceRepairScenarioTest` became an assertion for the scheduled reset only. |
+| Known issues: a trade cancel in a pending notice, the limit at 150,000 requests/s, notices in one rolling restart, a spare node's settings, a full HTTP port, C1 characters in exports | Open bugs | None has an expected failure. `RollingRestartTest` showed the third once, and its assertions are unchanged. |
 | Known issues: an endless resend of version 4, `export` after a loss, a late expiry's date | Open bugs | Each has an expected failure. |
 | `CancelChecker.mayExceedDailyLimit` | **Looser** | In every seed with auctions it excuses any unsolicited cancel of a sell whose firm has a daily limit, at any time. Bug 153 needs that only in an uncross of its symbol. The unchanged `FirmChecker.checkExecutedNotional` still omits auction sells, so the simulation does not check that fix. |
 | `AuditAfterResetTest.printsSeqNumThatWasResent` | **Looser** after a kill | The expected exit code now comes from the command's own text, so a repeat without a stated doubt passes. Without a kill it requires 0. |
+| `LogoutScenarioTest.sendsAllReportsOfAMassRequestBeforeTheLogout` waits 2 s instead of 1 s | **Looser** | The extra second is for an unanswered TestRequest, but the reports get it too. An assertion of their count after 1 s would keep the limit. |
+| `ReportRepairTest.purgeStopsAtAnUnconfirmedReportThatStays` | As strict as 0.4.0 | A purge still deletes status answers and refusals that were written but not confirmed. The test that forbade this was new, and was changed with the rule. |
 | `BookChecker`, `Peak` | Allowed, slightly wide | An uncross takes the visible part, and "every refill goes behind its price level". The exemption for an order's consecutive fills ends only at an acceptance, so it can span two uncrosses. |
 | `AuctionTest.largeUncrossKeepsItsPriceOverSeveralEntriesAndHonoursCancels` runs version 5 | Allowed | The change "uncrosses the book at one price". `UncrossAllocationTest` covers version 6, where that cancel is too late. |
 | `ReferenceModel`, `ModelComparison`, `MatchingPropertiesTest`, `OrderHistoryTest`, `MatchingFixture` | As strict | Version 6 is a further property, and the earlier ones keep their seeds. With a daily limit, version 6 finishes bulk cancels before an uncross, so their overlap is not compared. |
-| `DefinitionRunner`, `FixClient.expectMessage`, `FloodTranscriptTest`, `AuctionBroker`, `ProbeSession`, `FloodBroker`, `RecordsPropertyTest` skip or answer TestRequests | Allowed | A broker confirms "by its answer to a later TestRequest". `FixClient` accepts any number of them. **Clients:** while a report is unconfirmed, a TestRequest precedes the answer to a Logout, which takes 1 s if it is ignored. The interface does not say so, and 11 stock definitions needed the exception. |
-| Higher MsgSeqNums or an added confirmation in `BrokerCasesTest`, `SequenceRecoveryTest`, `SessionMoveTest`, `TradingDayTest`, `RecordsTest`, `ArchiveTest`, `EndOfDayTest`, `ResponseBlockTest`, `ReportRepairTest`, `TestSession` and the scenarios of Logouts, Logons and storage limits | As strict | They follow that TestRequest, and remain equalities. |
+| `DefinitionRunner`, `FixClient.expectMessage`, `FloodTranscriptTest`, `AuctionBroker`, `ProbeSession`, `FloodBroker`, `RecordsPropertyTest` skip or answer TestRequests | Allowed | A broker confirms "by its answer to a later TestRequest". `FixClient` accepts any number of them. **Clients:** while a report is unconfirmed, a TestRequest precedes the answer to a Logout, which takes 1 s if it is ignored. Sessions with cancel-on-disconnect and open orders are exempt. The interface does not say so, and 11 stock definitions needed the exception. |
+| Higher MsgSeqNums or an added confirmation in `BrokerCasesTest`, `SequenceRecoveryTest`, `SessionMoveTest`, `TradingDayTest`, `RecordsTest`, `ArchiveTest`, `EndOfDayTest`, `ResponseBlockTest`, `ReportRepairTest`, `TestSession` and the other scenarios of Logouts, Logons and storage limits | As strict | They follow that TestRequest, and remain equalities. |
 | Repeats after a reset in `HeldCancelTest`, `SessionPolicyTest`, `ReportIndexTest` and the scenarios of resets, repairs, suspensions and data loss | Allowed | "The others repeat." `DataLossScenarioTest` exempts one exact report. **Clients:** one that closes its socket and logs on with 141=Y first gets its old reports, with 97=Y. One that never answers a TestRequest gets all of them at every reset. |
 | Two deleted tests of `SequenceResetScenarioTest` | Stricter | `ConfirmationScenarioTest.takesNeitherHeartbeatsNorALogoutForAConfirmation` replaces them. |
 | `FixSessionRecoveryTest`: a received request executes although a gap fill covers it | Allowed | "If the broker gap-fills a request instead, the venue's reports and a status request tell whether it executed." **Clients:** an order that was stored during the Logon and is resent 2 s later is now refused. |
