@@ -10,6 +10,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Scheduled and volatility auctions](decisions/auction-calendar.md)
 - [Auctions](decisions/auctions.md)
 - [Keeping background I/O away from the log's fsync](decisions/background-io.md)
+- [The backlog's credit](decisions/backlog-credit.md)
 - [Backup and forced recovery](decisions/backup.md)
 - [Measuring and injecting faults on one machine](decisions/bench-and-chaos.md)
 - [Cancelled makers](decisions/cancelled-makers.md)
@@ -18,6 +19,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Reconnect timeouts across a clock step](decisions/clock-steps.md)
 - [Every ClOrdID of an order leads to it](decisions/clordid-aliases.md)
 - [Restarting a whole cluster](decisions/cluster-restart.md)
+- [What confirms a report](decisions/confirmation.md)
 - [One cost model for each firm](decisions/cost-model.md)
 - [Detecting a crash before the kernel has freed the memory](decisions/crash-detection.md)
 - [Credentials and roles](decisions/credentials.md)
@@ -60,6 +62,8 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Pending notices after a Logon](decisions/pending-notices.md)
 - [Quarantine of a request that stops every replica](decisions/quarantine.md)
 - [Recovery gate](decisions/recovery-gate.md)
+- [The terms of a forced recovery, and two sides that fence each other](decisions/recovery-terms.md)
+- [Bounding the trades against icebergs](decisions/refill-credits.md)
 - [What a refused Logon gets](decisions/refused-logons.md)
 - [The replicated log](decisions/replicated-log.md)
 - [Report delivery and flow control at the matcher](decisions/report-delivery.md)
@@ -87,6 +91,7 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Tick tables, adjustments and the daily limit](decisions/ticks-and-daily-limit.md)
 - [Finding a trade to cancel](decisions/trade-cancel.md)
 - [Trading controls](decisions/trading-controls.md)
+- [One price for an uncross of several entries](decisions/uncross-allocation.md)
 - [Versions, membership and link checksums](decisions/versions.md)
 - [One warm-up for both kinds of node](decisions/warm-up.md)
 - [Zstandard contexts belong to threads](decisions/zstd-contexts.md)
@@ -135,6 +140,7 @@ Models' reviews of designs, proofs and changed tests.
 - [A large audit may be shed beside a faulty minority](reviews/audit-burst-test-change.md)
 - [Audit of the fixes of bugs 113 to 133](reviews/audit-of-bugs-113-to-133.md)
 - [Test changes for the catch-up and recovery fixes](reviews/catch-up-test-changes.md)
+- [Review: the tests and checks that changed in 0.5.0](reviews/changed-tests-of-0.5.0.md)
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)
 - [Changed tests: compressed segments](reviews/disk-test-changes.md)
@@ -294,6 +300,83 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 131: readiness disregards whether a certificate is valid now](bugs/bug-131-certificate-validity.md)
 - [The memory budget ignored a parent cgroup and the tables' handle limits](bugs/bug-132-memory-budget-limits.md)
 - [Bug 133: a host name that resolves to 127.0.1.1](bugs/bug-133-own-host-name-binds-loopback.md)
+- [Bug 134: a shed replace was applied again after a close](bugs/bug-134-repeated-shed-replace.md)
+- [Bug 135: a shed replace's ClOrdID led to no order after a crash or a move](bugs/bug-135-shed-replace-without-order.md)
+- [Bug 136: a firm without a refusal was suspended](bugs/bug-136-innocent-firm-suspended.md)
+- [Bug 137: An order that was numbered before the Logon reply executed late](bugs/bug-137-stored-order-executes-late.md)
+- [Bug 138: A gap fill refused new orders after a move](bugs/bug-138-gap-fill-refuses-new-order.md)
+- [Bug 139: A scheduled reset dropped the requests at a paused gateway](bugs/bug-139-reset-drops-requests-at-paused-gateway.md)
+- [Bug 140: Unread fills counted as confirmed](bugs/bug-140-unread-fills-count-as-confirmed.md)
+- [Bug 141: 141=Y and a retention of 0 dropped unread fills](bugs/bug-141-reset-waives-unread-fills.md)
+- [Bug 142: Engines discarded fills with an old SendingTime](bugs/bug-142-old-sending-time-loses-fills.md)
+- [Bug 143: A Reject overtook a delayed ResendRequest](bugs/bug-143-reject-overtakes-resend-request.md)
+- [Bug 144: A resend never ends if version 4 reclaimed a renumbered reject](bugs/bug-144-resend-of-reclaimed-reject-never-ends.md)
+- [Bug 145: a request restores other history records if it waits for the disk](bugs/bug-145-history-wait-diverges.md)
+- [Bug 146: a replay writes reports faster than they are compressed](bugs/bug-146-replay-outruns-compression.md)
+- [Bug 147: one session's valid orders made an uncross quadratic](bugs/bug-147-repeated-auction-pricing.md)
+- [Bug 148: one order against icebergs overran the disk budget](bugs/bug-148-iceberg-sweep-overruns-disk-budget.md)
+- [Bug 149: an auction uncrossed after a new calendar had closed the venue](bugs/bug-149-auction-ignores-new-calendar.md)
+- [Bug 150: an auction that ended at `close_time` expired its day orders untraded](bugs/bug-150-close-precedes-due-uncross.md)
+- [Bug 151: an order at the opening traded in a closing auction](bugs/bug-151-auction-only-orders-in-other-auction.md)
+- [Bug 152: one uncross traded at two prices](bugs/bug-152-uncross-at-two-prices.md)
+- [Bug 153: a sell in an auction passed its firm's `max_executed_notional`](bugs/bug-153-auction-sell-passes-daily-limit.md)
+- [Bug 154: a killed FOK order cancelled its firm's orders, and a MinQty started no auction](bugs/bug-154-static-band-and-minimum-quantity.md)
+- [Bug 155: a wrong currency hid that an order's ISIN was another instrument's](bugs/bug-155-currency-hides-other-isin.md)
+- [Bug 156: a session changed its firm or kind in the middle of its day](bugs/bug-156-session-changes-firm-mid-day.md)
+- [Bug 157: `apply-config` lifted a halt that a command had not saved](bugs/bug-157-apply-config-lifts-unsaved-halt.md)
+- [Bug 158: `force-recovery` beside a leader fences nobody](bugs/bug-158-recovery-beside-leader-fences-nobody.md)
+- [Bug 159: a refused `force-recovery` has already fenced](bugs/bug-159-refused-recovery-has-fenced.md)
+- [Bug 160: a matcher believes the generations of a peer that it has fenced](bugs/bug-160-fenced-peer-is-believed.md)
+- [Bug 161: after the loss of the site with all gateways, each repair command needs another one first](bugs/bug-161-no-gateway-can-be-added.md)
+- [Bug 162: a second `replace-matcher` with the same host fences nothing](bugs/bug-162-second-replacement-fences-nothing.md)
+- [Bug 163: a learner that missed a forced recovery publishes or overwrites the lost history](bugs/bug-163-learner-misses-forced-recovery.md)
+- [Bug 164: a promotion after an interrupted one uses the old copy](bugs/bug-164-repeated-promotion-uses-stale-copy.md)
+- [Bug 165: a promotion reverts settings and subscribers, and `apply-config` refuses the lost changes](bugs/bug-165-promotion-reverts-settings.md)
+- [Bug 166: a standby fails with TLS, on the documented layout, or with one flipped bit](bugs/bug-166-standby-cannot-be-set-up-or-promoted.md)
+- [Bug 167: an earlier release's commands gave wrong results with exit code 0](bugs/bug-167-outdated-commands.md)
+- [Bug 168: one subscriber hangs, delays or crashes a learner's FIX feed](bugs/bug-168-one-subscriber-against-the-fix-feed.md)
+- [Bug 169: one login takes all order-by-order connections, and a learner has no limit on failed Logons](bugs/bug-169-feed-logins-have-no-limits.md)
+- [Bug 170: aborted or unread scrapes disable `/health`, `/ready` and `/metrics`](bugs/bug-170-scrapes-disable-the-http-port.md)
+- [Bug 171: a read-only key is sent every password hash, and `export` prints a broker's escape sequences](bugs/bug-171-hashes-and-escape-sequences.md)
+- [Bug 172: a backlog of cancels and refused replaces fed itself](bugs/bug-172-backlog-feeds-itself.md)
+- [Bug 173: an idle venue refused a firm's replaces indefinitely](bugs/bug-173-deferred-firm-never-recovers.md)
+- [Bug 174: a replace flood crashed a gateway, or restricted every firm](bugs/bug-174-replace-flood.md)
+- [Bug 175: committed copies and journal entries were never dropped under a backlog](bugs/bug-175-committed-copies-stay.md)
+- [Bug 176: followers' engines lagged without a bound](bugs/bug-176-lagging-followers.md)
+- [Bug 178: status requests were shed although they could be answered](bugs/bug-178-status-requests-shed.md)
+- [Bug 180: killed FOK orders walked the whole book behind an iceberg](bugs/bug-180-fok-walk-behind-iceberg.md)
+- [Bug 181: in an overload, all bulk cancels together reported 3,600 orders a second](bugs/bug-181-sweeps-wait-for-commits.md)
+- [Bug 186: A drain lost the Reject of a request that crossed its Logout](bugs/bug-186-drain-loses-reject.md)
+- [Bug 187: a fill before an evening's `close-day` was in the export of the day before its TradeDate](bugs/bug-187-evening-close-misdates-day.md)
+- [Bug 188: band limits were no valid prices, and the highest bid passed for a market order](bugs/bug-188-band-limits-and-highest-bid.md)
+- [Bug 189: the example subscriber omits trades between hidden orders](bugs/bug-189-example-subscriber-omits-hidden-trades.md)
+- [Bug 189: an uncross revealed an iceberg, and omitted the visible order's execution](bugs/bug-189-uncross-reveals-iceberg.md)
+- [Bug 190: a client's heartbeat truncates a snapshot, and a steady reader is disconnected as slow](bugs/bug-190-feed-sockets-close-too-early.md)
+- [Bug 191: `watch --once` prints an outdated book, and a snapshot request gets an incremental refresh](bugs/bug-191-outdated-watch-and-refresh-of-a-snapshot.md)
+- [Bug 192: a hung learner keeps its subscribers, and the venue's dictionary refuses market data](bugs/bug-192-hung-learner-and-dictionary.md)
+- [Bug 193: a command took effect and reported that it had not](bugs/bug-193-applied-command-reports-failure.md)
+- [Bug 194: `sessions list` showed a crashed gateway's sessions as logged on](bugs/bug-194-lost-gateways-sessions-listed.md)
+- [Bug 195: `explain` and `history failovers` named the wrong node or cause](bugs/bug-195-wrong-cause-of-delay.md)
+- [Bug 196: `history commands` lost a long halt's reason, and reopened a delisted instrument](bugs/bug-196-history-of-phase-commands.md)
+- [Bug 197: `adjust --set tick_size` also changed `min_price`](bugs/bug-197-tick-size-changes-min-price.md)
+- [Bug 199: a smaller `-Xmx` stopped a node, and commands printed a stack trace without Zstandard](bugs/bug-199-small-heap-and-missing-zstd.md)
+- [Bug 200: `status` did not name an expired link certificate](bugs/bug-200-expired-link-certificate-in-status.md)
+- [Bug 201: a rolling restart gave brokers pending notices and rejects](bugs/bug-201-rolling-restart-notices.md)
+- [Bug 202: `transfer-leader` failed for a matcher that had just restarted](bugs/bug-202-transfer-to-restarted-matcher.md)
+- [Bug 210: A purge confirmed unread fills](bugs/bug-210-purge-confirms-unread-fills.md)
+- [Bug 217: a mass cancel for all symbols ignored its MIC and ISIN](bugs/bug-217-mass-cancel-ignores-identifiers.md)
+- [Bug 218: a subscription to a SecurityStatus missed the venue's open and close](bugs/bug-218-status-subscription-misses-open.md)
+- [Bug 223: `force-recovery` forces a minority](bugs/bug-223-forced-minority-suspends-venue.md)
+- [Bug 224: after a forced recovery through the leader of a bare majority, `apply-config` times out](bugs/bug-224-recovery-through-leader-confirms-no-command.md)
+- [Bug 225: `history failovers` gives a forced recovery's election an earlier cause](bugs/bug-225-recovery-election-has-earlier-cause.md)
+- [Bug 230: the reports that absent drop copies retain exhaust every matcher's heap](bugs/bug-230-retained-reports-exhaust-heap.md)
+- [Bug 237: a close or a mass cancel disconnects FIX subscribers, or crashes the learner](bugs/bug-237-refreshes-are-copied-unpaced.md)
+- [Bug 242: an `archive move` truncated the days of a running backup](bugs/bug-242-move-truncates-running-backup.md)
+- [Bug 243: `apply-config` from another copy of the files lifted a quarantine's halt](bugs/bug-243-other-copy-lifts-quarantine-halt.md)
+- [Bug 244: `archive move` and `backup` accepted a directory inside a node's data](bugs/bug-244-copy-below-data-directory.md)
+- [Bug 245: `export` exits with 0 for the date of a data loss](bugs/bug-245-export-after-restore.md)
+- [Bug 246: a good-till-date order's late expiry is exported under the next date](bugs/bug-246-late-gtd-expiry-date.md)
+- [Bug 247: a request that completed a paused uncross still saw the auction](bugs/bug-247-request-that-completes-an-uncross.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)

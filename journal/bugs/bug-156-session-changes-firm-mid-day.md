@@ -14,4 +14,4 @@ Found by a model that tested the running of the market, and one that tested inpu
 
 **Cost:** After a restore, a change of firm since the backup can be a conflict again. A session whose broker never collects its last reports keeps its firm; add a new session instead. Renaming a firm waits for a close. BusinessMessageRejects and pending notices have no report index, so a resend still has those of the earlier firm.
 
-**Test:** `ChangeSetTest.keepsFirmAndKindUntilTheCloseOfADayWithATrade`, `movesToAnotherFirmOnlyWithDeliveredReportsAndDoesNotResendThem` and `keepsASessionInABlockedFirm`. Three cases of `DropCopyTest` and one of `ChangeSetTest` now close the day before the change; their assertions are the same.
+**Test:** `ChangeSetTest.keepsFirmAndKindUntilTheCloseOfADayWithATrade`, `movesToAnotherFirmOnlyWithDeliveredReportsAndDoesNotResendThem` and `keepsASessionInABlockedFirm`. Three cases of `DropCopyTest` and one each of `ChangeSetTest` and `ApplyConfigTest` now close the day before the change; their assertions are the same.

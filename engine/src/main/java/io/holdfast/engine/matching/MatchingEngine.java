@@ -384,7 +384,7 @@ public final class MatchingEngine {
     public boolean resumeRequest() {
         if (isRequestUnanswered) {
             if (auctions.hasIncompleteUncross() && needsCompleteUncross()) {
-                auctions.runCompletionStep(reports.getTimestamp());
+                continueUncross();
                 return false;
             }
             if (isLimitedByUnsweptOrders()) {
@@ -404,7 +404,7 @@ public final class MatchingEngine {
             }
             if (state.allocation.isActive() && state.allocation.leavesRemainderOf(handler.findAmendedOrder(request))) {
                 // That remainder can be cancelled, but only after the order's trades.
-                auctions.runCompletionStep(reports.getTimestamp());
+                continueUncross();
                 return false;
             }
             isRequestUnanswered = false;
@@ -422,6 +422,14 @@ public final class MatchingEngine {
         }
         evictOrdersIfDue(request.sessionId);
         return true;
+    }
+
+    /** The end of an auction replaces its Instrument, and the waiting request must see the new phase. */
+    private void continueUncross() {
+        auctions.runCompletionStep(reports.getTimestamp());
+        if (request.instrument != null) {
+            request.instrument = state.instruments.getInstrument(request.instrument.index());
+        }
     }
 
     /** Tells whether the request could cancel or halt without regard to the {@link UncrossAllocation}. */

@@ -4,6 +4,7 @@ import static io.holdfast.engine.matching.MatchingFixture.assertReports;
 import static io.holdfast.engine.matching.TestRequest.createBuy;
 import static io.holdfast.engine.matching.TestRequest.createCancel;
 import static io.holdfast.engine.matching.TestRequest.createMassCancel;
+import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +55,21 @@ class UncrossAllocationTest {
 
         assertThat(reports).hasSize(2 * 1000 + 1);
         assertThat(reports.getLast().formatSummary()).isEqualTo("c 4/4");
+    }
+
+    @Test
+    void postOnlyReplaceThatCompletesTheUncrossTakesNoOffer() {
+        fixture.submitRequests(createSell(2, "offer", 1, 11));
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        IntStream.range(0, 1000).forEach(index -> fixture.submitRequests(createSell(0, "s" + index, 1, 10)));
+        fixture.submitRequests(createBuy(1, "buy", 1001, 10).withPostOnly());
+        fixture.setPhase(InstrumentPhase.CONTINUOUS);
+        fixture.applyUncross();
+
+        List<TestReport> reports =
+                fixture.submitRequests(createReplace(1, "r", "buy", 1001, 12).withPostOnly());
+
+        assertThat(reports.getLast().formatSummary()).startsWith("CANCEL_REJECT r ");
     }
 
     @Test

@@ -81,6 +81,10 @@ class ApplyConfigTest {
             assertThat(operator.listInstruments()).noneMatch(InstrumentDefinition::halted);
 
             client.expectResponse(formatCancel("C", "X", "SYM0199"), "150=4");
+            assertThat(CommandRun.runCommand(cluster, "apply-config").assertExitCode(CommandException.REFUSED))
+                    .contains("until the close")
+                    .doesNotContain(instrumentConflict);
+            CommandRun.runCommand(cluster, "close-day").assertExitCode(0);
             assertThat(CommandRun.runCommand(cluster, "apply-config").assertExitCode(0))
                     .contains("1 of sessions, 200 of instruments");
             assertThat(operator.listInstruments()).allMatch(InstrumentDefinition::halted);
