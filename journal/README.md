@@ -377,6 +377,8 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 245: `export` exits with 0 for the date of a data loss](bugs/bug-245-export-after-restore.md)
 - [Bug 246: a good-till-date order's late expiry is exported under the next date](bugs/bug-246-late-gtd-expiry-date.md)
 - [Bug 247: a request that completed a paused uncross still saw the auction](bugs/bug-247-request-that-completes-an-uncross.md)
+- [Bug 248: three gaps in the fixes of bugs 149, 153 and 217](bugs/bug-248-gaps-in-the-auction-fixes.md)
+- [Bug 249: the gateway's warm-up hardly exercised load shedding](bugs/bug-249-warm-up-sheds-little.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)

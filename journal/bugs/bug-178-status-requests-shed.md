@@ -10,6 +10,8 @@ refused at 1.4 s, however near its answer was. `RequestShedder` did not test the
 **Fix:** A queue of queries is shed early only while the gateway sheds orders, or once its socket has waited for 1.35 s. A transmitted status request waits
 until 1.8 s while the leader commits promptly. No request with 43=Y or 97=Y is shed.
 
+**What failed:** The first fix ignored that the firm was already being shed, and `OverloadReportingTest` failed in two of three runs, probably because the flood's rejects paused.
+
 **What remains:** A request that would wait for over 1.4 s is still refused, so more outstanding requests than 1.4 s of the engine's rate get 380=4. An answer that takes
 over 0.4 s after such a wait still follows its reject.
 

@@ -38,5 +38,5 @@ Added tests and assertions are omitted. No acceptance definition file or fixed s
 | `OrderHistoryScenarioTest`, `LateLeaderRecoveryTest`, `RecordStreamTest`, `FixPortTest`, `DeliveryTrackerTest`, `RollingRestartTest`, `MatcherMember`, `SimulatedDisk` | As strict | Only fixtures, signatures or messages changed. |
 | New refusals that the interface does not state | **Clients** | A feed connection's 17th different depth gets 281=5, and a learner limits failed logins. `close-day` is refused while an uncross is due. A mass cancel for all symbols is refused if its currency or MIC fits only some. After `force-recovery`, `term` exceeds 32 bits. |
 
-Two later changes have had no review. `ApplyConfigTest` now expects the refusal of bug 156, and closes the day. `ReportIndexTest.purgesTheStatusAnswersBetweenStoredLocators`
+These later changes have had no review. `BackupTest` and `RecordsTest` confirm their reports before a reset. `FixClient` counts the repeats that follow a reset as a resend. `LogoutScenarioTest` has its limit of 1 s for the reports again. `ApplyConfigTest` now expects the refusal of bug 156, and closes the day. `ReportIndexTest.purgesTheStatusAnswersBetweenStoredLocators`
 expects the silent session to keep its answers, as bug 210 requires.

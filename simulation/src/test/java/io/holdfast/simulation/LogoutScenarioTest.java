@@ -28,10 +28,11 @@ class LogoutScenarioTest {
         venue.broker.sendMessage(msgType, fields);
         venue.broker.sendMessage("5", "58=Bye");
 
-        // The Logout may wait 1 s for the answer to a TestRequest.
-        venue.runForMs(2000);
+        venue.runForMs(1000);
 
         assertThat(venue.broker.listMessages(expectedField).size()).isEqualTo(ORDER_COUNT);
+        // The Logout may wait 1 s for the answer to a TestRequest.
+        venue.runForMs(1000);
         assertThat(venue.listAllMessages().getLast()).contains("|35=5|");
     }
 

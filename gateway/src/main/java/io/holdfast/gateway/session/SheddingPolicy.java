@@ -150,10 +150,11 @@ final class SheddingPolicy {
         return waitNs;
     }
 
-    /** Queries alone are refused early only while orders are. Otherwise they wait for as long as an answer can come in time. */
+    /** Queries alone are refused early only while orders or their firm are. Otherwise they wait for as long as an answer can come in time. */
     private boolean canShedEarly(ActiveSession session, long nowNs) {
         return !session.getFlow().getQueue().hasOnlyQueries()
                 || nowNs < orderSheddingEndNs
+                || session.getFirmQueue().account.isShedding()
                 || session.getInputWaitNs() >= Deadlines.MAX_INPUT_WAIT_NS;
     }
 

@@ -54,7 +54,7 @@ class BackupTest {
             broker.expectResponse(formatBuy("CANCELLED", SYMBOL, 10, "6") + GOOD_TILL_CANCEL, "150=0");
             runCommand(cluster, "close-day").assertExitCode(0);
             runCommand(cluster, "close-day").assertExitCode(0);
-            broker.expectResponse(formatBuy("FILLED", SYMBOL, 10, "5"), "150=0");
+            broker.waitUntilConfirmed(broker.expectResponse(formatBuy("FILLED", SYMBOL, 10, "5"), "150=0"));
             lastEntryTime = runCommand(cluster, "backup", "--to", backup.toString(), "--json")
                     .parseJsonLines()
                     .getFirst()
@@ -118,7 +118,7 @@ class BackupTest {
     }
 
     private StockEngine logOnBroker() throws ConfigError {
-        StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "ResetOnLogon=Y");
+        StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "ResetOnLogon=Y\nHeartBtInt=5");
         broker.waitUntilLoggedOn(1);
         return broker;
     }

@@ -143,7 +143,7 @@ class RecordsTest {
         List<ReceivedMessage> messages = new ArrayList<>();
         Instant startTime = Instant.now();
         try (ActiveLoad load = cluster.startLoad(500);
-                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "")) {
+                StockEngine broker = new QuickFixJavaEngine(session, cluster.getFixAddress(0), "HeartBtInt=5\n")) {
             runCommand(cluster, "instruments", "add", SYMBOL).assertExitCode(0);
             broker.waitUntilLoggedOn(1);
             messages.add(broker.expectResponse(formatBuy("A", SYMBOL, 10, "5"), "150=0"));
@@ -163,6 +163,7 @@ class RecordsTest {
             cluster.startAllNodes();
             messages.add(broker.expectMessage("11=B"));
             assertThat(load.isTimed()).isTrue();
+            broker.waitUntilConfirmed(messages.getLast());
         }
         cluster.waitUntilLoggedOut(session);
         try (FixClient broker = new FixClient(session)) {
