@@ -101,6 +101,7 @@ One design decision each: the problem, every option with its numbers, and what f
 Runs and profiles, the worse ones included.
 
 - [Commit 03452766 against release 0.3.0](measurements/before-deferred-evictions.md)
+- [What the fixes of 0.5.0 cost the main job](measurements/cost-of-the-fixes-of-0.5.0.md)
 - [A venue from the release archive alone](measurements/deployment-from-the-archive.md)
 - [Measurements of earlier commits](measurements/earlier-measurements.md)
 - [Why the engine is slower in a cluster](measurements/engine-in-a-cluster.md)

@@ -9,6 +9,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -75,6 +76,24 @@ class AuctionLimitsTest {
                 "second 4/4 FIRM_EXECUTED_LIMIT",
                 "buy F/1 60@" + 10 * UNIT,
                 "first F/2 60@" + 10 * UNIT);
+    }
+
+    @Test
+    void sellThatItsSessionExcludesUsesNoneOfTheDailyLimit() {
+        fixture.defineSession(0, TestPolicy.createLimited(0, 0, 500));
+        fixture.defineSession(2, TestPolicy.createLimited(0, 0, 0));
+        fixture.defineFirm(0, 0, 8000);
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(
+                createSell(0, "excluded", 100, UNIT),
+                createSell(2, "sell", 100, 9 * UNIT),
+                createBuy(1, "buy", 1000, 50 * UNIT));
+
+        List<String> reports =
+                fixture.uncrossBook().stream().map(TestReport::formatSummary).toList();
+
+        KnownIssue.expectFailure(
+                "sell 4/4 FIRM_EXECUTED_LIMIT", () -> assertThat(reports).contains("sell F/2 100@" + 50 * UNIT));
     }
 
     /** Many limits and few prices give several rounds, ties and levels that become empty. */

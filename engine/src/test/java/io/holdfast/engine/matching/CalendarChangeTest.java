@@ -11,6 +11,7 @@ import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.DayOfWeek;
 import java.util.List;
 import java.util.Random;
@@ -39,6 +40,18 @@ class CalendarChangeTest {
         fixture.defineCalendar(createCalendar(50, 100, 10));
 
         assertThat(findTradeSecond(13)).isEqualTo(60);
+    }
+
+    @Test
+    void openingAuctionEndsAtOnceIfItsNewEndHasPassed() {
+        enterCrossingOrdersAt(15, TimeInForce.DAY);
+        fixture.defineCalendar(createCalendar(10, 100, 3));
+
+        KnownIssue.expectFailure(
+                "the second of the uncross",
+                () -> assertThat(findTradeSecond(16))
+                        .as("the second of the uncross")
+                        .isEqualTo(16));
     }
 
     @Test

@@ -72,6 +72,9 @@ class InstrumentIdentifiersTest {
             broker.expectResponse(Orders.formatMassCancel("Q", "530=7|207=XSTO"), "35=r|530=7|531=0");
             broker.expectResponse(Orders.formatMassCancel("R", "530=7" + ISIN), "35=r|530=7|531=0");
             broker.expectResponse(Orders.formatStatus("A", "EQNR"), "39=0");
+            runCommand(cluster, "instruments", "add", "DELISTED", "--set", "mic=XLON")
+                    .assertExitCode(0);
+            runCommand(cluster, "instruments", "delist", "DELISTED").assertExitCode(0);
             broker.expectResponse(Orders.formatMassCancel("S", "530=7|207=XOSL"), "35=r|531=7");
             broker.assertNoSessionMessage("3");
         }

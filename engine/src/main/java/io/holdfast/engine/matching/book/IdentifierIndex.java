@@ -124,7 +124,12 @@ final class IdentifierIndex {
     private List<IdentifierCodes> getCodesOfMarkets() {
         if (codesOfMarkets == null) {
             Long2ObjectHashMap<IdentifierCodes> codesByMarket = new Long2ObjectHashMap<>();
-            codesByIndex.values().forEach(codes -> codesByMarket.put(codes.getMarketKey(), codes));
+            codesByIndex.forEachInt((index, codes) -> {
+                // A delisted instrument has no order, and brokers cannot list it.
+                if (!symbols.getInstrument(index).isDelisted()) {
+                    codesByMarket.put(codes.getMarketKey(), codes);
+                }
+            });
             codesOfMarkets = new ArrayList<>(codesByMarket.values());
         }
         return codesOfMarkets;
