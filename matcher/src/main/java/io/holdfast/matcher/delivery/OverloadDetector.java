@@ -14,6 +14,9 @@ final class OverloadDetector {
     /** A queue that grows more slowly takes 20 s to delay a request by a second. */
     private static final double MIN_GROWTH = 0.05;
 
+    /** In requests per second. Even cold code applies more on a core of its own, so a lower rate measures a stall or an idle venue. */
+    private static final long MIN_CAPACITY = 5_000;
+
     private static final long OVERLOAD_TIMEOUT_NS = 500_000_000L;
     private static final long RECENT_OVERLOAD_NS = 10_000_000_000L;
     private static final int RECENT_INTERVAL_COUNT = 2;
@@ -80,6 +83,6 @@ final class OverloadDetector {
         for (int age = 1; age <= intervalCount; age++) {
             maxCount = Math.max(maxCount, appliedCounts[Math.floorMod(nextCountIndex - age, appliedCounts.length)]);
         }
-        return maxCount * INTERVALS_PER_SECOND;
+        return Math.max(MIN_CAPACITY, maxCount * INTERVALS_PER_SECOND);
     }
 }

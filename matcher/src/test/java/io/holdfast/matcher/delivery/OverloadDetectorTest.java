@@ -44,6 +44,14 @@ class OverloadDetectorTest {
     }
 
     @Test
+    void doesNotTakeTheRateOfAColdLeaderAtAnIdleVenueForTheCapacity() {
+        offerLoad(0, CAPACITY, 1200);
+
+        assertThat(offerLoad(2, 1, 1500)).isFalse();
+        assertThat(offerLoad(2, CAPACITY, 1000)).isFalse();
+    }
+
+    @Test
     void measuresASlowdownSoonAfterAnOverloadAtItsOwnRate() {
         assertThat(offerLoad(2 * CAPACITY, CAPACITY, 700)).isTrue();
         offerLoad(0, CAPACITY, 1500);

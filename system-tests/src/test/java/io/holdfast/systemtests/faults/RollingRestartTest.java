@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.check.CheckResult;
 import io.holdfast.loadgen.check.Counter;
+import io.holdfast.loadgen.report.LoadResult;
 import io.holdfast.platform.NodeId;
 import io.holdfast.systemtests.fixture.CommandRun;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.testbed.ActiveLoad;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RollingRestartTest {
@@ -30,10 +33,13 @@ class RollingRestartTest {
             }
             assertThat(load.isTimed()).as("the load outlasts the restarts").isTrue();
 
-            CheckResult check = load.finish().check();
+            LoadResult result = load.finish();
 
-            String outages =
-                    CommandRun.runInProcess(cluster, "history", "outages").output();
+            CheckResult check = result.check();
+            String incidents = Stream.of("outages", "overloads", "failovers")
+                    .map(kind ->
+                            CommandRun.runInProcess(cluster, "history", kind).output())
+                    .collect(Collectors.joining());
             assertThat(check.examples()).isEmpty();
             assertThat(check.getCount(Counter.ACCEPTED_ORDERS)).isPositive();
             assertThat(check.getCount(Counter.LOGONS)).isEqualTo(SESSION_COUNT);
@@ -47,7 +53,7 @@ class RollingRestartTest {
                             Counter.VENUE_RESEND_REQUESTS,
                             Counter.BROKER_RESEND_REQUESTS))
                     .allSatisfy(counter -> assertThat(check.getCount(counter))
-                            .as("%s, with the outages%n%s", counter, outages)
+                            .as("%s, with %s and the incidents%n%s", counter, result.latency(), incidents)
                             .isZero());
         }
     }
