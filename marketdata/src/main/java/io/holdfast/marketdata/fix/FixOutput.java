@@ -9,6 +9,7 @@ import io.holdfast.marketdata.book.LevelBook;
 import io.holdfast.marketdata.port.Availability;
 import io.holdfast.marketdata.port.CloseReason;
 import io.holdfast.marketdata.port.SubscriberSocket;
+import io.holdfast.marketdata.sbe.TradingPhase;
 import io.holdfast.platform.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +29,9 @@ final class FixOutput {
 
     private static final int BLOCK_BYTES = 32 * 1024;
     private static final int NOT_STARTED = -1;
+
+    /** The socket has the rest of the message as shared output. The message stays queued meanwhile, so that its memory is counted. */
+    private static final int SHARED_WITH_SOCKET = -2;
 
     // Values of SecurityTradingStatus(326).
     private static final int TRADING_HALT = 2;
@@ -62,9 +66,6 @@ final class FixOutput {
     private int partIndex = NOT_STARTED;
     private int partOffset;
     private int checksum;
-
-    /** The bytes that {@link #finishStartedMessage} has last copied. */
-    private int forcedBytes;
 
     FixOutput(SubscriberSocket socket, SessionHeader header, FixWriter writer, OutputScheduler scheduler, Clock clock) {
         this.socket = socket;
@@ -131,8 +132,8 @@ final class FixOutput {
         });
     }
 
-    void sendPhase(LevelBook book) {
-        int status = switch (book.getPhase()) {
+    void sendPhase(LevelBook book, TradingPhase phase) {
+        int status = switch (phase) {
             case CONTINUOUS -> READY_TO_TRADE;
             case HALTED -> TRADING_HALT;
             case DELISTED -> NO_RESUME;
@@ -180,6 +181,12 @@ final class FixOutput {
     /** Passes up to one block of the queue to the socket, and returns its length. */
     int writeBlock() {
         socket.flushOutput();
+        if (socket.hasSharedOutput()) {
+            return 0;
+        }
+        if (partIndex == SHARED_WITH_SOCKET) {
+            removeFirstMessage();
+        }
         if (!socket.isOpen()) {
             clearQueue();
             return 0;
@@ -187,7 +194,6 @@ final class FixOutput {
         if (!socket.isDrained()) {
             return 0;
         }
-        forcedBytes = 0;
         while (!queue.isEmpty() && socket.getQueuedBytes() < BLOCK_BYTES) {
             copyNextPiece(BLOCK_BYTES - socket.getQueuedBytes());
         }
@@ -199,7 +205,9 @@ final class FixOutput {
     /** Drops the messages that have no MsgSeqNum(34) yet. */
     void discardQueue() {
         finishStartedMessage();
-        clearQueue();
+        while (queue.size() > (partIndex == NOT_STARTED ? 0 : 1)) {
+            releaseMessage(queue.removeLast());
+        }
     }
 
     void disconnectAsSlow() {
@@ -272,16 +280,26 @@ final class FixOutput {
     }
 
     private void finishStartedMessage() {
-        if (partIndex != NOT_STARTED && socket.isOpen()) {
-            forcedBytes = queue.getFirst().getLength();
-            copyNextPiece(Integer.MAX_VALUE);
+        if (partIndex < 0 || !socket.isOpen()) {
+            return;
         }
+        List<SharedEntries> parts = queue.getFirst().parts;
+        for (SharedEntries part : parts.subList(partIndex, parts.size())) {
+            socket.queueSharedOutput(part.bytes, partOffset);
+            checksum += part.checksum;
+            partOffset = 0;
+        }
+        socket.commitOutput(writer.encodeTrailer(socket.getOutputBuffer(), socket.getOutputOffset(), checksum));
+        partIndex = SHARED_WITH_SOCKET;
     }
 
     private void removeFirstMessage() {
-        QueuedMessage message = queue.removeFirst();
         partIndex = NOT_STARTED;
         partOffset = 0;
+        releaseMessage(queue.removeFirst());
+    }
+
+    private void releaseMessage(QueuedMessage message) {
         queueLength -= message.getLength();
         chargedBytes -= message.chargedBytes;
         scheduler.onMessageRemoved(message);
@@ -300,7 +318,7 @@ final class FixOutput {
     }
 
     private void commitMessage(int length) {
-        if (socket.getQueuedBytes() - forcedBytes > MAX_BACKLOG_BYTES) {
+        if (socket.getQueuedBytes() > MAX_BACKLOG_BYTES) {
             disconnectAsSlow();
         }
         lastSentNs = clock.getNanoTime();

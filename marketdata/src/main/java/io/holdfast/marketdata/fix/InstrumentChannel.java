@@ -20,6 +20,8 @@ final class InstrumentChannel {
     /** Whether the next refresh will visit this channel. */
     boolean isChanged;
 
+    boolean hasDeferredPhase;
+
     /** All channels share {@code deletions} and {@code updates}, which are empty between two calls. */
     InstrumentChannel(LevelBook book, FixWriter writer, EntryBuffer deletions, EntryBuffer updates) {
         this.book = book;

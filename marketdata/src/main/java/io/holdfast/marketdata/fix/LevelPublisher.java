@@ -45,8 +45,8 @@ final class LevelPublisher {
     private final EntryBuffer entries;
     private final EntryBuffer deletions;
 
-    /** The instruments whose auction has ended in this batch. Their phase follows the refresh that uncrosses their levels. */
-    private final List<InstrumentChannel> uncrossedChannels = new ArrayList<>();
+    /** The phases of the instruments whose auction has ended in this batch. They follow the refresh that uncrosses their levels. */
+    private final List<DeferredPhase> deferredPhases = new ArrayList<>();
 
     private boolean isBetweenBatches;
     private long nextRefreshNs = Long.MIN_VALUE;
@@ -79,17 +79,20 @@ final class LevelPublisher {
     void applyMessage(DirectBuffer buffer, int offset) {
         books.applyMessage(buffer, offset);
         isBetweenBatches = FeedMessages.isEndOfBatch(buffer, offset);
-        if (isBetweenBatches && !uncrossedChannels.isEmpty()) {
+        if (isBetweenBatches && !deferredPhases.isEmpty()) {
             sendRefreshes();
-            uncrossedChannels.forEach(LevelPublisher::sendPhase);
-            uncrossedChannels.clear();
+            for (DeferredPhase deferred : deferredPhases) {
+                deferred.channel().hasDeferredPhase = false;
+                sendPhase(deferred.channel(), deferred.phase());
+            }
+            deferredPhases.clear();
         }
     }
 
     /** Every subscription must have been removed. */
     void discardBooks() {
         books.clearBooks();
-        uncrossedChannels.clear();
+        deferredPhases.clear();
         changedChannels.clear();
         isBetweenBatches = false;
     }
@@ -133,7 +136,7 @@ final class LevelPublisher {
         }
         subscription.output.sendSnapshot(request.id(), book.getSymbol(), entries.takeEntries());
         if (book.getPhase() != TradingPhase.CONTINUOUS) {
-            subscription.output.sendPhase(book);
+            subscription.output.sendPhase(book, book.getPhase());
         }
         if (hasIndication && request.isSubscription()) {
             subscription.output.sendRefresh(request.id(), encodeIndication(book, 0));
@@ -207,11 +210,11 @@ final class LevelPublisher {
         }
     }
 
-    private static void sendPhase(InstrumentChannel channel) {
+    private static void sendPhase(InstrumentChannel channel, TradingPhase phase) {
         streamSubscriptions(channel)
                 .map(subscription -> subscription.output)
                 .distinct()
-                .forEach(output -> output.sendPhase(channel.book));
+                .forEach(output -> output.sendPhase(channel.book, phase));
     }
 
     private List<SharedEntries> encodeIndication(LevelBook book, long previousPrice) {
@@ -222,6 +225,17 @@ final class LevelPublisher {
     private static Stream<Subscription> streamSubscriptions(InstrumentChannel channel) {
         return channel.views.stream().flatMap(view -> view.subscriptions.stream());
     }
+
+    /** A halt only suspends an auction, which a delisting or the close then ends. */
+    private static boolean mayEndAuction(TradingPhase previousPhase, TradingPhase phase) {
+        return switch (previousPhase) {
+            case AUCTION -> phase != TradingPhase.HALTED;
+            case HALTED -> phase != TradingPhase.AUCTION && phase != TradingPhase.CONTINUOUS;
+            default -> false;
+        };
+    }
+
+    private record DeferredPhase(InstrumentChannel channel, TradingPhase phase) {}
 
     private final class BookChanges implements LevelBooks.Listener {
         @Override
@@ -265,11 +279,12 @@ final class LevelPublisher {
             if (channel == null) {
                 return;
             }
-            if (previousPhase == TradingPhase.AUCTION && book.getPhase() != TradingPhase.HALTED) {
-                uncrossedChannels.add(channel);
+            if (channel.hasDeferredPhase || mayEndAuction(previousPhase, book.getPhase())) {
+                channel.hasDeferredPhase = true;
+                deferredPhases.add(new DeferredPhase(channel, book.getPhase()));
             } else {
                 sendTrades(channel);
-                sendPhase(channel);
+                sendPhase(channel, book.getPhase());
             }
         }
 

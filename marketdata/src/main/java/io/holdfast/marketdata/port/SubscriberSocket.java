@@ -3,6 +3,9 @@ package io.holdfast.marketdata.port;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.Connection;
 import io.holdfast.platform.ConnectionHandler;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -38,6 +41,10 @@ public final class SubscriberSocket implements ConnectionHandler {
     private final Clock clock;
     private final long acceptTimeNs;
     private final UnsafeBuffer input;
+
+    /** Precedes {@link #output}. */
+    private final Deque<DirectBuffer> sharedOutput = new ArrayDeque<>();
+
     private InputHandler inputHandler = (_, length) -> length;
     private int inputLength;
     private ExpandableArrayBuffer output = new ExpandableArrayBuffer();
@@ -102,13 +109,27 @@ public final class SubscriberSocket implements ConnectionHandler {
         return closeReason == null;
     }
 
+    /** Excludes the shared output. */
     public int getQueuedBytes() {
         return outputTail - outputHead;
     }
 
     /** Tells whether the kernel has taken all earlier output. */
     public boolean isDrained() {
-        return isWritable && outputHead == outputTail;
+        return isWritable && !hasOutput();
+    }
+
+    public boolean hasSharedOutput() {
+        return !sharedOutput.isEmpty();
+    }
+
+    /** Queues bytes without copying them. They must not change, and the caller counts their memory while {@link #hasSharedOutput}. */
+    public void queueSharedOutput(DirectBuffer bytes, int offset) {
+        if (outputHead < outputTail) {
+            sharedOutput.addLast(new UnsafeBuffer(Arrays.copyOfRange(output.byteArray(), outputHead, outputTail)));
+            outputHead = outputTail;
+        }
+        sharedOutput.addLast(new UnsafeBuffer(bytes, offset, bytes.capacity() - offset));
     }
 
     /** The caller writes at {@link #getOutputOffset}, and then calls {@link #commitOutput}. */
@@ -151,12 +172,13 @@ public final class SubscriberSocket implements ConnectionHandler {
     }
 
     public void flushOutput() {
+        flushSharedOutput();
         if (isWritable && outputHead < outputTail) {
             int byteCount = writeBytes(output, outputHead, getQueuedBytes());
             outputHead += byteCount;
             compactOutput();
         }
-        if (closeReason == null || outputHead < outputTail || isClosed || lingerDeadlineNs != NEVER) {
+        if (closeReason == null || hasOutput() || isClosed || lingerDeadlineNs != NEVER) {
             return;
         }
         if (isLoggedIn()) {
@@ -179,6 +201,7 @@ public final class SubscriberSocket implements ConnectionHandler {
         isClosed = true;
         isWritable = false;
         outputHead = outputTail;
+        sharedOutput.clear();
         connection.close();
     }
 
@@ -217,6 +240,20 @@ public final class SubscriberSocket implements ConnectionHandler {
 
     String describePeer() {
         return (subscriberName == null ? "" : subscriberName + " at ") + connection.getRemoteHost();
+    }
+
+    private boolean hasOutput() {
+        return outputHead < outputTail || hasSharedOutput();
+    }
+
+    private void flushSharedOutput() {
+        while (isWritable && hasSharedOutput()) {
+            DirectBuffer bytes = sharedOutput.removeFirst();
+            int byteCount = writeBytes(bytes, 0, bytes.capacity());
+            if (byteCount < bytes.capacity() && !isClosed) {
+                sharedOutput.addFirst(new UnsafeBuffer(bytes, byteCount, bytes.capacity() - byteCount));
+            }
+        }
     }
 
     /** Moves no more bytes than have been written since the last move. */

@@ -85,6 +85,45 @@ class LevelPublisherTest {
     }
 
     @Test
+    void sessionMessageDoesNotCopyTheRefreshThatHasStarted() {
+        Subscriber subscriber = new Subscriber();
+        subscriber.sendRequest(true, "0");
+        refreshBids(LARGE_LEVEL_COUNT);
+        writeAllMessages();
+        subscriber.output.discardQueue();
+        subscriber.output.beginMessage(MsgTypes.LOGOUT);
+        subscriber.output.sendMessage();
+
+        assertThat(subscriber.connection.socket.getQueuedBytes()).isLessThan(64 * 1024);
+        assertThat(subscriber.output.getQueueLength()).as("counted bytes").isGreaterThan(FixOutput.MAX_BACKLOG_BYTES);
+        List<String> messages = subscriber.readMessages();
+        assertThat(messages).hasSize(3);
+        assertThat(messages.get(1).split("\1" + "279=0\1")).hasSize(LARGE_LEVEL_COUNT + 1);
+        assertThat(subscriber.output.getQueueLength()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HALTED, true, 326=2 35=X 326=4", "CONTINUOUS, false, 35=X 326=17 326=4"})
+    void delistingFollowsTheRefreshOfAnAuctionsBook(TradingPhase phase, boolean isEndOfBatch, String expectedFields) {
+        Subscriber subscriber = new Subscriber();
+        subscriber.sendRequest(true, "0");
+        changePhase(TradingPhase.AUCTION, /* isEndOfBatch= */ true);
+        changePhase(phase, isEndOfBatch);
+        new OrderAddedEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .side(Side.BUY)
+                .price(Messages.PRICE_SCALE)
+                .quantity(1);
+        applyMessage(false);
+        changePhase(TradingPhase.DELISTED, /* isEndOfBatch= */ true);
+        publisher.sendRefreshes();
+
+        assertThat(String.join("", subscriber.readMessages()).split("\1"))
+                .filteredOn(field -> field.startsWith("326=") || field.equals("35=X"))
+                .containsExactly(("326=5 " + expectedFields).split(" "));
+    }
+
+    @Test
     void subscriberThatFallsBehindOverManyRefreshesIsDisconnected() {
         Subscriber subscriber = new Subscriber();
         subscriber.sendRequest(true, "0");
@@ -161,6 +200,11 @@ class LevelPublisherTest {
             applyMessage(price == 1);
         }
         publisher.sendRefreshes();
+    }
+
+    private void changePhase(TradingPhase phase, boolean isEndOfBatch) {
+        new PhaseChangedEncoder().wrapAndApplyHeader(buffer, 0, header).phase(phase);
+        applyMessage(isEndOfBatch);
     }
 
     private void applyMessage(boolean isEndOfBatch) {
