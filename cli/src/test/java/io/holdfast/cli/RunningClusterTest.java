@@ -173,6 +173,24 @@ class RunningClusterTest {
     }
 
     @Test
+    void statedMinPriceThatEqualsTheTickSizeDoesNotFollowIt() {
+        runAdminCommand("instruments", "add", "STATED1", "--set", "min_price=0.01")
+                .assertSuccess();
+        runAdminCommand("instruments", "add", "STATED2").assertSuccess();
+        runAdminCommand("instruments", "adjust", "STATED2", "--set", "min_price=0.01")
+                .assertSuccess();
+        for (String symbol : List.of("STATED1", "STATED2")) {
+            runAdminCommand("instruments", "adjust", symbol, "--set", "tick_size=0.005")
+                    .assertSuccess();
+        }
+
+        assertThat(cluster.getClient().listInstruments())
+                .filteredOn(instrument -> instrument.symbol().startsWith("STATED"))
+                .extracting(instrument -> InstrumentsFile.formatPrice(instrument.minPrice()))
+                .containsExactly("0.01", "0.01");
+    }
+
+    @Test
     void adjustmentKeepsTheFilesMinPriceAndSaysThatItWasAppliedIfTheFileIsInvalid() throws IOException {
         Path instrumentsFile = directory.resolve("instruments.csv");
         runAdminCommand("instruments", "add", "ADJUSTED").assertSuccess();

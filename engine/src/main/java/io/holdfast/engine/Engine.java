@@ -90,7 +90,7 @@ public final class Engine implements Agent {
             return !isStopped && lifecycle.getApplier().applyEntry(index, timestampNs, buffer, offset, length);
         } catch (UnknownCommandException e) {
             isStopped = true;
-            environment.stopNode("cannot apply log entry " + index + ": " + e.getMessage() + "; upgrade this matcher");
+            environment.stopNode("cannot apply log entry " + index + ": " + e.getMessage() + "; upgrade this node");
             return false;
         } finally {
             applyTimeNs += environment.getClock().getNanoTime() - startNs;

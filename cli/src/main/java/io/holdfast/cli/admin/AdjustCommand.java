@@ -84,10 +84,18 @@ final class AdjustCommand extends AdminCommand {
         return InstrumentsFile.parseRow(row);
     }
 
+    /** Requires instruments.csv. {@code columns} are those of {@code --set}. */
+    static void saveStatedMinPrice(ClusterFile file, InstrumentDefinition instrument, Map<String, String> columns) {
+        if (!columns.getOrDefault("min_price", "").isBlank()) {
+            InstrumentsFile.putMinPrice(file.instrumentsPath(), instrument);
+        }
+    }
+
     private static void writeColumns(ClusterFile file, InstrumentDefinition instrument, Map<String, String> columns) {
         if (FileStatus.isPresent(file.instrumentsPath())) {
             columns.keySet()
                     .forEach(column -> InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), column));
+            saveStatedMinPrice(file, instrument, columns);
         }
         // An instrument that is listed again stays halted, although no column says so.
         if (instrument.halted() && columns.containsKey("delisted")) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ final class HistoryRows {
 
     private static final int MAX_FIRM_COUNT = 5;
 
+    /** Below the length at which any release cuts a value. */
+    private static final int COMPARED_VALUE_LENGTH = 500;
+
     private HistoryRows() {}
 
     static List<Row> mergeEvents(History.Topic topic, List<HistoryEvent> events, int maxCount) {
@@ -39,7 +44,9 @@ final class HistoryRows {
                 events.stream().sorted(Comparator.comparing(HistoryEvent::time)).toList();
         List<Row> rows = switch (topic) {
             case COMMANDS ->
-                sorted.stream().distinct().map(HistoryRows::createCommandRow).toList();
+                mergeCommands(sorted).stream()
+                        .map(HistoryRows::createCommandRow)
+                        .toList();
             case OUTAGES ->
                 groupOutages(sorted).map(HistoryRows::createOutageRow).toList();
             case FAILOVERS ->
@@ -50,6 +57,21 @@ final class HistoryRows {
                         .toList();
         };
         return rows.subList(Math.max(0, rows.size() - maxCount), rows.size());
+    }
+
+    /** Release 0.4.0 cuts a logged command's values at another length, so its line can differ from a replay's. */
+    private static Collection<HistoryEvent> mergeCommands(List<HistoryEvent> events) {
+        Map<HistoryEvent, HistoryEvent> eventsByKey = new LinkedHashMap<>();
+        for (HistoryEvent event : events) {
+            Map<String, String> prefixes = new TreeMap<>(event.fields());
+            prefixes.replaceAll((_, value) -> value.substring(0, Math.min(value.length(), COMPARED_VALUE_LENGTH)));
+            eventsByKey.merge(
+                    new HistoryEvent(event.time(), prefixes),
+                    event,
+                    BinaryOperator.maxBy(Comparator.comparingInt(
+                            line -> line.fields().toString().length())));
+        }
+        return eventsByKey.values();
     }
 
     private static Row createCommandRow(HistoryEvent event) {

@@ -110,6 +110,7 @@ public final class InstrumentsCommand {
                     file,
                     client,
                     isHalted ? "Halted" : "Resumed",
+                    Map.of(),
                     committed -> committed
                             .map(PhaseCommand::requireListed)
                             .orElseThrow(() -> new CommandException(
@@ -124,6 +125,7 @@ public final class InstrumentsCommand {
                 ClusterFile file,
                 OperatorClient client,
                 String verb,
+                Map<String, String> statedColumns,
                 Function<Optional<InstrumentDefinition>, InstrumentDefinition> change) {
             RowEditor.commitEdit(file, client, "the change of " + symbol, leader -> {
                 Optional<ListedInstrument> current = client.listInstrumentStates(leader).stream()
@@ -140,6 +142,7 @@ public final class InstrumentsCommand {
                             InstrumentsFile.putColumn(file.instrumentsPath(), List.of(instrument), "halted");
                         } else {
                             InstrumentsFile.putInstrument(file.instrumentsPath(), instrument);
+                            AdjustCommand.saveStatedMinPrice(file, instrument, statedColumns);
                         }
                     }
                 });
@@ -165,7 +168,7 @@ public final class InstrumentsCommand {
             InstrumentDefinition instrument = InstrumentsFile.parseRow(row);
             symbol = instrument.symbol();
             client.queryLeader().requireVersion(instrument.getRequiredVersion(), "a column of --set");
-            defineInstrument(file, client, "Added", committed -> {
+            defineInstrument(file, client, "Added", columns, committed -> {
                 if (committed.isPresent()) {
                     throw new CommandException(
                             CommandException.REFUSED, "the instrument " + symbol + " already exists");

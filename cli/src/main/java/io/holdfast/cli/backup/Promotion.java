@@ -184,6 +184,16 @@ final class Promotion {
         return Objects.requireNonNull(leader.note());
     }
 
+    /** Returns what {@link #recordLoss} has returned, unless an operator has resumed trading since. */
+    String queryNote() {
+        NodeStatus leader = client.queryLeader();
+        return leader.hasSuspensionNote() ? Objects.requireNonNull(leader.note()) : "trading has been resumed";
+    }
+
+    int countSessions() {
+        return client.listSessions().size();
+    }
+
     /** A broker that logs on without 141=Y must not get a number that a lost message had. Returns the number of sessions. */
     int raiseSequenceNumbers() {
         List<SessionInfo> sessions = client.listSessions();

@@ -6,6 +6,7 @@ import io.holdfast.config.file.ClusterPlan;
 import io.holdfast.config.file.SitePlan;
 import io.holdfast.config.file.StandbyFiles;
 import io.holdfast.config.file.StandbySettings;
+import io.holdfast.config.file.TextFiles;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.ConfigOption;
 import io.holdfast.control.NodeNames;
@@ -25,7 +26,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -104,7 +104,7 @@ public final class StandbyCommands {
     public static final class PromoteStandby implements Runnable {
         private static final String LAST_REPORTS_FILE = "last-reports.csv";
 
-        /** While it exists, the state is copied, and the command continues with the recovery. */
+        /** While it exists, the state is copied, and the command continues with the recovery, or beside {@link #LAST_REPORTS_FILE} with the gateways. */
         private static final String UNFINISHED_FILE = LAST_REPORTS_FILE + ".unfinished";
 
         private static final String DRILL_FILE = "drill-" + LAST_REPORTS_FILE;
@@ -171,6 +171,12 @@ public final class StandbyCommands {
                                     ? new SpareNodes.Local(spare)
                                     : new SpareNodes.Script(nodeScript, spare.getConfig()),
                             dataDirectory == null ? spare.getDataDirectory(Promotion.RESTORED_MATCHER) : dataDirectory);
+                    if (FileStatus.isPresent(directory.resolve(LAST_REPORTS_FILE))) {
+                        requireCurrentCopy(venueClient, learner, directory);
+                        promotion.startMatchers();
+                        finishPromotion(promotion, directory, venue.config());
+                        return;
+                    }
                     promotion.requireNoGateway();
                     Consumer<Path> prepareMatchers = lastReportsPath -> {
                         waitForLearner(venueClient, learner);
@@ -216,8 +222,8 @@ public final class StandbyCommands {
                     CommandException.REFUSED,
                     copy + ", but " + learner + " has entry " + status.appliedIndex()
                             + "; nothing was changed. For the learner's state, stop the spare matchers, set their data aside, delete "
-                            + directory.resolve(UNFINISHED_FILE)
-                            + " and repeat. For the copy, add --accept-earlier-copy");
+                            + directory.resolve(UNFINISHED_FILE) + " and any " + LAST_REPORTS_FILE
+                            + ", and repeat. For the copy, add --accept-earlier-copy");
         }
 
         private void runPromotion(
@@ -234,21 +240,34 @@ public final class StandbyCommands {
                     throw e;
                 }
             }
-            String note = promotion.recordLoss();
-            int sessionCount = promotion.raiseSequenceNumbers();
-            Path lastReportsPath = directory.resolve(LAST_REPORTS_FILE);
+            promotion.recordLoss();
+            promotion.raiseSequenceNumbers();
             try {
-                Files.move(unfinishedPath, lastReportsPath, StandardCopyOption.ATOMIC_MOVE);
+                TextFiles.writeText(
+                        directory.resolve(LAST_REPORTS_FILE), Files.readString(unfinishedPath), TextFiles.Access.OWNER);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + unfinishedPath + ": " + e, e);
+            }
+            finishPromotion(promotion, directory, venue);
+        }
+
+        /** Changes no replicated state, so it can be repeated after brokers have logged on. */
+        private void finishPromotion(Promotion promotion, Path directory, ClusterConfig venue) {
+            promotion.startGateways(venue);
+            String note = promotion.queryNote();
+            int sessionCount = promotion.countSessions();
+            Path unfinishedPath = directory.resolve(UNFINISHED_FILE);
+            try {
+                Files.delete(unfinishedPath);
                 FileDisk.forceDirectory(directory);
             } catch (IOException e) {
-                throw new UncheckedIOException("cannot rename " + unfinishedPath + ": " + e, e);
+                throw new UncheckedIOException("cannot delete " + unfinishedPath + ": " + e, e);
             }
-            promotion.startGateways(venue);
             printResult(
                     "Promoted " + learnerName,
                     note,
                     sessionCount,
-                    lastReportsPath,
+                    directory.resolve(LAST_REPORTS_FILE),
                     " Keep the old cluster from the brokers, and use --config "
                             + directory.resolve(ClusterFile.FILE_NAME) + " from now on.");
         }
@@ -289,8 +308,9 @@ public final class StandbyCommands {
                 throw new IllegalArgumentException(directory + " has no " + ClusterFile.FILE_NAME
                         + "; configure the spare nodes with 'holdfast init-standby'");
             }
-            if (FileStatus.isPresent(directory.resolve(LAST_REPORTS_FILE))
-                    || (isDrill && FileStatus.isPresent(directory.resolve(UNFINISHED_FILE)))) {
+            if (FileStatus.isPresent(directory.resolve(UNFINISHED_FILE))
+                    ? isDrill
+                    : FileStatus.isPresent(directory.resolve(LAST_REPORTS_FILE))) {
                 throw new CommandException(
                         CommandException.REFUSED,
                         "the standby in " + directory + " has been promoted; nothing was changed");

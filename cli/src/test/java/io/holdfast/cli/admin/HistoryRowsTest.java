@@ -11,6 +11,19 @@ class HistoryRowsTest {
     private static final long SECOND_NS = 1_000_000_000;
 
     @Test
+    void printsTheLongestLineOfACommandThatTwoReleasesHaveRecorded() {
+        String command = "Halt" + " A".repeat(400);
+        List<HistoryEvent> events = List.of(
+                HistoryEvent.ofEpochNanos(1).addField("id", 7).addField("command", command),
+                HistoryEvent.ofEpochNanos(1).addField("id", 7).addField("command", command + " B"),
+                HistoryEvent.ofEpochNanos(1).addField("id", 7).addField("command", "Halt C"));
+
+        assertThat(HistoryRows.mergeEvents(History.Topic.COMMANDS, events, 10))
+                .extracting(row -> row.getValues().get("command"))
+                .containsExactly(command + " B", "Halt C");
+    }
+
+    @Test
     void givesSilentGatewayOneRowOfItsOwnAcrossLeaderChange() {
         List<HistoryEvent> events = List.of(
                 HistoryEvent.ofEpochNanos(1).addField("cause", "no majority").addDuration("duration", 3 * SECOND_NS),

@@ -88,6 +88,13 @@ public final class InstrumentsFile {
         FORMAT.putCells(file, instruments.stream().map(InstrumentsFile::toRow).toList(), column);
     }
 
+    /** Writes min_price even if it equals its default, so that it does not follow a later tick size. */
+    public static void putMinPrice(Path file, InstrumentDefinition instrument) {
+        Map<String, String> row = toRow(instrument);
+        row.put("min_price", formatPrice(instrument.minPrice()));
+        FORMAT.putCells(file, List.of(row), "min_price");
+    }
+
     public static boolean hasCell(Path file, String symbol, String column) {
         return FORMAT.hasCell(file, symbol, column);
     }

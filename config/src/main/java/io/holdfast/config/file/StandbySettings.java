@@ -5,6 +5,8 @@ import io.holdfast.config.ConfigException;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.config.TradingDay;
+import io.holdfast.platform.NodeId;
+import io.holdfast.platform.link.Credential;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,22 @@ public final class StandbySettings {
                     standby.path(),
                     "differs from the venue's settings: " + String.join("; ", differences)
                             + ". Edit it, and copy it to the spare hosts");
+        }
+        requireGatewayCredentials(venue, standby);
+    }
+
+    /** A drill starts no gateway, so it would not notice one that cannot link. */
+    private static void requireGatewayCredentials(ClusterConfig venue, ClusterFile standby) {
+        List<String> names = standby.keyFiles().readCredentials().stream()
+                .map(Credential::name)
+                .toList();
+        for (NodeId gateway : venue.listNodes(NodeId.Kind.GATEWAY)) {
+            if (!names.contains(gateway.toString())) {
+                throw new ConfigException(
+                        standby.keyFiles().credentialsPath(),
+                        "has no key of %s. Run 'holdfast credentials add %s --config %s', and copy its files to the spare hosts"
+                                .formatted(gateway, gateway, standby.path()));
+            }
         }
     }
 

@@ -75,6 +75,19 @@ class StandbyFilesTest {
                 .containsExactly(NodeId.ofGateway(0));
     }
 
+    @Test
+    void refusesAStandbyWithoutTheKeyOfAGateway() {
+        ClusterFile standby = generateStandby();
+        standby.keyFiles()
+                .writeCredentials(standby.keyFiles().readCredentials().stream()
+                        .filter(credential -> !credential.name().equals("gateway-1"))
+                        .toList());
+
+        assertThatThrownBy(
+                        () -> StandbySettings.requireVenueSettings(readVenue().config(), standby))
+                .hasMessageContaining("credentials add gateway-1");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             storage | report_retention_hours = 168 | report_retention_hours is 96, expected 168

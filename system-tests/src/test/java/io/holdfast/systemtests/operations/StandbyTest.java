@@ -172,6 +172,7 @@ class StandbyTest {
 
         assertThat(siblingFile).exists();
         assertThat(standbyDirectory.resolve("matcher-0/promotion-backup")).doesNotExist();
+        assertInterruptedPromotionStartsGateway();
     }
 
     @Test
@@ -227,6 +228,25 @@ class StandbyTest {
         assertThat(exportOrders(nodes, "--archive=" + backup.resolve("archive")))
                 .contains("\"CLOSED\"")
                 .isEqualTo(expectedExport);
+    }
+
+    /** Restores the files and processes of a promotion that was ended just before the start of its gateway. */
+    private void assertInterruptedPromotionStartsGateway() throws IOException {
+        Path unfinishedFile = standbyDirectory.resolve("last-reports.csv.unfinished");
+        Files.copy(standbyDirectory.resolve("last-reports.csv"), unfinishedFile);
+        try (LocalCluster spare = new LocalCluster(standbyDirectory)) {
+            spare.killNode(NodeId.ofGateway(0));
+            long seqNum = spare.getClient().listSessions().getFirst().nextOutboundSeqNum();
+
+            promoteLearner("--accept-data-loss").assertExitCode(0);
+
+            assertThat(spare.getClient().queryNode(NodeId.ofGateway(0)).acceptsLogons())
+                    .isTrue();
+            assertThat(spare.getClient().listSessions().getFirst().nextOutboundSeqNum())
+                    .isEqualTo(seqNum);
+        }
+        assertThat(unfinishedFile).doesNotExist();
+        promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED);
     }
 
     private void assertTradesOnStandby(LocalCluster spare, TestSession session, ReceivedMessage lostReport) {
