@@ -37,7 +37,7 @@ public final class SnapshotVerifier {
         long contentLength = SegmentFormat.getContentLength(extent, config.store());
         for (long offset = 0; offset < contentLength; offset += stepSize) {
             if (isSegment
-                    ? (!scanner.isSliceIntact(extent, extent.path(), offset)
+                    ? (!scanner.isNextSliceIntact(extent, extent.path(), offset)
                                     || scanner.getPaddingOffset().stream().anyMatch(hidesRecord))
                             && !isDamageAccepted.test(offset)
                     : imageFile.repairBlock(extent, (int) (offset / stepSize))) {

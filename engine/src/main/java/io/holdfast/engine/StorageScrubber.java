@@ -154,7 +154,7 @@ final class StorageScrubber {
 
         @Override
         public void run() {
-            isIntact = scanner.isSliceIntact(extent, extent.path(), offset);
+            isIntact = scanner.isNextSliceIntact(extent, extent.path(), offset);
         }
 
         @Override

@@ -82,8 +82,8 @@ final class CompressedSegment {
 
     /** Tells whether every copy of the index leads to an intact block for the segment offsets from {@code offset} to {@code endOffset}. */
     boolean areBlocksIntact(long offset, long endOffset) {
-        for (int copyIndex = 0; copyIndex < INDEX_COPY_COUNT; copyIndex++) {
-            for (int blockIndex = (int) (offset / blockSize); (long) blockIndex * blockSize < endOffset; blockIndex++) {
+        for (int blockIndex = (int) (offset / blockSize); (long) blockIndex * blockSize < endOffset; blockIndex++) {
+            for (int copyIndex = 0; copyIndex < INDEX_COPY_COUNT; copyIndex++) {
                 if (readStoredBlock(copyIndex, blockIndex) == 0) {
                     return false;
                 }

@@ -76,7 +76,7 @@ public final class DownloadPlanner {
 
     private boolean isIntact(FileExtent extent) {
         return LongStream.iterate(0, offset -> offset < config.segmentSize(), offset -> offset + config.writeSize())
-                .allMatch(offset -> scanner.isSliceIntact(extent, extent.path(), offset));
+                .allMatch(offset -> scanner.isNextSliceIntact(extent, extent.path(), offset));
     }
 
     /** The committed log has reclaimed each earlier segment that {@code snapshot} lacks, so none holds a last copy. */

@@ -59,6 +59,11 @@ final class FileWindow {
         return unreadableBlockCount - badBlockCount;
     }
 
+    /** Tells whether {@link #readBytes} would return these bytes without reading the device. */
+    boolean containsRange(long offset, int length) {
+        return offset >= startOffset && offset + Math.max(length, RecordFormat.MAX_SIZE) <= endOffset;
+    }
+
     /** Fills {@code target} from {@code offset} on, and returns its length. */
     int readBytes(ByteBuffer target, long offset) {
         int length = target.remaining();

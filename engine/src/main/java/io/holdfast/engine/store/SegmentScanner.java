@@ -33,12 +33,25 @@ public final class SegmentScanner {
      * In a compacted file, a slice stands for the same share of the records. See {@link SegmentFormat#getContentLength}.
      */
     public boolean isSliceIntact(FileExtent extent, String path, long offset) {
+        index.selectFile(path);
+        records.selectFile(path, SegmentFormat.isCompressed(extent.path()));
+        return isSelectedSliceIntact(extent, offset);
+    }
+
+    /**
+     * Like {@link #isSliceIntact}, for a caller that checks a file's slices in order from offset 0. One read of a compressed file
+     * covers several slices, so its bytes are reused. Only a new read can show damage.
+     */
+    public boolean isNextSliceIntact(FileExtent extent, String path, long offset) {
+        return (offset > 0 && SegmentFormat.isCompressed(extent.path()) && isSelectedSliceIntact(extent, offset))
+                || isSliceIntact(extent, path, offset);
+    }
+
+    private boolean isSelectedSliceIntact(FileExtent extent, long offset) {
         long segmentIndex = SegmentFormat.parseSegmentIndex(extent.path());
         boolean isCompressed = SegmentFormat.isCompressed(extent.path());
         long endOffset = Math.min(offset + sliceSize, isCompressed ? segmentSize : extent.length());
         paddingOffset = OptionalLong.empty();
-        index.selectFile(path);
-        records.selectFile(path, isCompressed);
         hasCorruptBlock = isCompressed
                 && (!records.areBlocksIntact(segmentIndex, offset, endOffset)
                         || records.getFileSize() < extent.length());

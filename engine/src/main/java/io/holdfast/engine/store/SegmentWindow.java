@@ -6,13 +6,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Like a {@link FileWindow}, but shows a {@link CompressedSegment} as the segment that it replaces. It blocks. */
 final class SegmentWindow {
-    /** The blocks of one slice mostly fit in this fraction of its size. */
-    private static final int COMPRESSED_READ_DIVISOR = 2;
-
     private final int segmentSize;
     private final FileWindow plainBytes;
-    private final FileWindow indexBytes;
-    private final FileWindow blockBytes;
+    private final FileWindowPair indexBytes;
+    private final FileWindowPair blockBytes;
     private final CompressedSegment compressed;
     private final UnsafeBuffer content;
     private boolean isCompressed;
@@ -22,8 +19,8 @@ final class SegmentWindow {
     SegmentWindow(Disk disk, StoreConfig config) {
         segmentSize = config.segmentSize();
         plainBytes = new FileWindow(disk, config.writeSize());
-        indexBytes = new FileWindow(disk, 0);
-        blockBytes = new FileWindow(disk, config.writeSize() / COMPRESSED_READ_DIVISOR);
+        indexBytes = new FileWindowPair(disk, 0);
+        blockBytes = new FileWindowPair(disk, config.writeSize());
         compressed = new CompressedSegment(segmentSize);
         content = new UnsafeBuffer(new byte[CompressedSegment.getBlockSize(segmentSize) + RecordFormat.MAX_SIZE]);
     }
@@ -58,7 +55,7 @@ final class SegmentWindow {
 
     /** Returns the size of the file itself at the last read. */
     long getFileSize() {
-        return (isCompressed ? indexBytes : plainBytes).getFileSize();
+        return isCompressed ? indexBytes.getFileSize() : plainBytes.getFileSize();
     }
 
     long getReadFailureCount() {

@@ -39,7 +39,7 @@ public final class StagedSegmentVerifier {
             return;
         }
         long[] damagedOffsets = streamSliceOffsets(extent)
-                .filter(offset -> !scanner.isSliceIntact(extent, stagedPath, offset))
+                .filter(offset -> !scanner.isNextSliceIntact(extent, stagedPath, offset))
                 .toArray();
         if (damagedOffsets.length > 0 && SegmentFormat.isCompacted(extent.path())) {
             throw new IOException(extent.path() + " is damaged");
