@@ -10,6 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class CapturedRegion implements Comparable<CapturedRegion> {
     private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
 
+    /** A prioritized region is scanned like one of at most this size: after the tables of sessions and instruments. */
+    private static final long MAX_PRIORITIZED_SORT_SIZE = 8 << 20;
+
     private final PagedRegion region;
     private final int regionIndex;
     private final PageSink sink;
@@ -56,10 +59,14 @@ final class CapturedRegion implements Comparable<CapturedRegion> {
         }
     }
 
-    /** Orders by size. */
+    /** Orders by size and priority. */
     @Override
     public int compareTo(CapturedRegion other) {
-        return Long.compare(endAddress, other.endAddress);
+        return Long.compare(getSortSize(), other.getSortSize());
+    }
+
+    private long getSortSize() {
+        return region.hasCapturePriority() ? Math.min(endAddress, MAX_PRIORITIZED_SORT_SIZE) : endAddress;
     }
 
     /** Comparing arrays is vectorized even before this method is compiled. */

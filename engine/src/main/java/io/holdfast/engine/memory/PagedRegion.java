@@ -48,6 +48,7 @@ public final class PagedRegion {
     private long endAddress;
     private @Nullable CapturedRegion capture;
     private boolean isClearPending;
+    private boolean hasCapturePriority;
 
     PagedRegion(ChunkAllocator allocator, String name) {
         chunkShift = Integer.numberOfTrailingZeros(Math.min(allocator.getChunkSize(), MAX_CHUNK_SIZE));
@@ -139,6 +140,14 @@ public final class PagedRegion {
 
     boolean isBeingCaptured() {
         return capture != null;
+    }
+
+    void prioritizeCapture() {
+        hasCapturePriority = true;
+    }
+
+    boolean hasCapturePriority() {
+        return hasCapturePriority;
     }
 
     void addView(RegionView view) {

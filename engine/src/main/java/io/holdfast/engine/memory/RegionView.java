@@ -99,6 +99,11 @@ public class RegionView {
         return region.isBeingCaptured();
     }
 
+    /** Makes each capture scan this region before the other large ones. */
+    public final void prioritizeCapture() {
+        region.prioritizeCapture();
+    }
+
     final boolean isChunkAllocated(long address) {
         return region.isChunkAllocated(address);
     }

@@ -39,6 +39,8 @@ final class IndexStage extends Stage {
     IndexStage(StateMemory memory, RequestGroupRing ring) {
         this.index = new HashIndex(memory, "matching.clOrdIds");
         this.ring = ring;
+        // No helper runs this stage until a snapshot has captured the index.
+        index.prioritizeCapture();
     }
 
     static int toChangeSlot(long sequence) {

@@ -87,6 +87,11 @@ public final class HashIndex {
         return homeBuckets.isBeingCaptured() || overflowBuckets.isBeingCaptured();
     }
 
+    public void prioritizeCapture() {
+        homeBuckets.prioritizeCapture();
+        overflowBuckets.prioritizeCapture();
+    }
+
     public void addHandle(int hash, int handle) {
         addEntry(toEntry(hash, handle));
     }
