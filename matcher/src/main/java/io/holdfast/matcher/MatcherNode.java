@@ -54,6 +54,8 @@ public final class MatcherNode implements Agent {
     private final ReplicatedLog log;
     private final ConsensusAgent consensus;
 
+    private final boolean hasStoredLog;
+
     /** When the gateways' I/O loop last ran. */
     private volatile long inputPollNs;
 
@@ -112,6 +114,7 @@ public final class MatcherNode implements Agent {
                 options.deliveryLimits().totalWindowBytes() + (long) gatewayCount * MAX_BYTES_BEYOND_WINDOW);
         log = logFactory.createLog(
                 createLogConfig(config, nodeId, origin, options), consensusLoop, transport, engine.getProxy());
+        hasStoredLog = log.getLastIndex() > 0;
         log.setLeaderChangeListener(engine::recordLeaderChange);
         consensus = new ConsensusAgent(
                 config, index, knownGateways, consensusLoop, log, maxEntryLength, engine.getProxy(), commands, metrics);
@@ -162,6 +165,11 @@ public final class MatcherNode implements Agent {
 
     public Metrics getMetrics() {
         return metrics;
+    }
+
+    /** Tells whether this matcher has started with a log, and is recovering. Any thread may call it. */
+    public boolean isRecoveringStoredLog() {
+        return hasStoredLog && metrics.getNodeState() == NodeState.RECOVERING;
     }
 
     /** Passes {@link ReplicatedLog#isClusterRestarting} to {@code onResult} on the consensus loop. */

@@ -180,7 +180,7 @@ public final class NodeCommands {
                         MatcherNode.createForProduction(config, index, faults.decorateEnvironment(environment));
                 engineWarmUp.join();
                 ClusterRestart restart = ClusterRestart.createForMatcher(node);
-                WarmUpThread.startForMatcher(config, restart);
+                WarmUpThread.startForMatcher(config, restart, node::isRecoveringStoredLog);
                 return new NodeRunner.Node(
                         faults.decorateAgent(node),
                         node.getMetrics(),

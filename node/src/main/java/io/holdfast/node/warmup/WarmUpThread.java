@@ -19,16 +19,25 @@ public final class WarmUpThread {
     /** Brokers that wait for a restarted gateway send a Logon within this time, and then need the compiler themselves. */
     private static final Duration GATEWAY_START_DELAY = Duration.ofSeconds(1);
 
+    /** In a longer recovery the warm-up costs little in proportion. */
+    private static final Duration MAX_REPLAY_WAIT = Duration.ofMinutes(1);
+
     static final int GATEWAY_LEADER_CHANGE_COUNT = 6;
     static final int MATCHER_LEADER_CHANGE_COUNT = 30;
 
     private WarmUpThread() {}
 
-    /** On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. */
-    public static void startForMatcher(ClusterConfig config, ClusterRestart restart) {
+    /**
+     * On shared cores the failure timeout is so long that cold code adds little, and the warm-up would slow the start. It waits while
+     * {@code isReplaying} holds, because it would take the compiler from the replay. See journal/decisions/match-thread-and-background-work.md.
+     */
+    public static void startForMatcher(ClusterConfig config, ClusterRestart restart, BooleanSupplier isReplaying) {
         if (detectProfile(config).hasCorePerNode()) {
             startThread(
-                    restart::waitUntilEnded,
+                    () -> {
+                        restart.waitUntilEnded();
+                        Polling.waitUntil(() -> !isReplaying.getAsBoolean(), MAX_REPLAY_WAIT);
+                    },
                     isCancelled -> VenueWarmUp.runWarmUp(MATCHER_LEADER_CHANGE_COUNT, isCancelled),
                     () -> false,
                     () -> {});
