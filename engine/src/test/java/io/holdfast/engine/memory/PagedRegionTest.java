@@ -2,7 +2,9 @@ package io.holdfast.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -26,6 +28,24 @@ class PagedRegionTest {
         region.clear();
         assertThat(memory.getAllocatedBytes()).isZero();
         assertThat(region.getInt(1 << 20)).isZero();
+    }
+
+    @Test
+    void scansAPrioritizedRegionAfterTheSmallOnesAndBeforeTheLargeOnes() {
+        PagedRegion index = memory.getRegion("index");
+        region.putLong(9 << 20, 1);
+        index.putLong(10 << 20, 1);
+        memory.getRegion("small").putLong(0, 1);
+        index.prioritizeCapture();
+        List<String> scannedNames = new ArrayList<>();
+
+        MemoryCapture capture = memory.startCapture(
+                (regionIndex, _, _, _) -> scannedNames.add(memory.getRegionNames().get(regionIndex)));
+        while (!capture.isComplete()) {
+            capture.scanPage();
+        }
+
+        assertThat(scannedNames).containsExactly("small", "index", "test");
     }
 
     @ParameterizedTest
