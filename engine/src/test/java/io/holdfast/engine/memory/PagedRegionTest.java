@@ -39,8 +39,8 @@ class PagedRegionTest {
         index.prioritizeCapture();
         List<String> scannedNames = new ArrayList<>();
 
-        MemoryCapture capture = memory.startCapture(
-                (regionIndex, _, _, _) -> scannedNames.add(memory.getRegionNames().get(regionIndex)));
+        MemoryCapture capture = memory.startCapture((regionIndex, _, _, _) ->
+                scannedNames.add(memory.getRegionNames().get(regionIndex)));
         while (!capture.isComplete()) {
             capture.scanPage();
         }

@@ -46,7 +46,9 @@ class SegmentScannerTest {
 
         for (long position = 0; position < extent.length(); position += extent.length() / 7) {
             disk.flipBit(PATH, position, 0);
-            assertThat(findDamagedOffsets(0, SEGMENT_SIZE)).as("position=%d", position).isNotEmpty();
+            assertThat(findDamagedOffsets(0, SEGMENT_SIZE))
+                    .as("position=%d", position)
+                    .isNotEmpty();
             disk.flipBit(PATH, position, 0);
         }
     }
@@ -81,17 +83,19 @@ class SegmentScannerTest {
             format.encodeRecord(record, locator, message, 0);
             records.onRecord(locator, record, 0);
         }
-        return new FileExtent(PATH, new CompressedSegmentWriter(disk, CONFIG).writeRecords(PATH, 0, records, minLength));
+        return new FileExtent(
+                PATH, new CompressedSegmentWriter(disk, CONFIG).writeRecords(PATH, 0, records, minLength));
     }
 
     /** Returns a proxy of a disk or a file that adds its reads to {@link #readByteCount}. */
     private <T> T countReads(Class<T> type, T target) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-            Object result = method.invoke(target, arguments);
-            if (method.getName().equals("read")) {
-                readByteCount += (int) result;
-            }
-            return result instanceof DiskFile file ? countReads(DiskFile.class, file) : result;
-        }));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    Object result = method.invoke(target, arguments);
+                    if (method.getName().equals("read")) {
+                        readByteCount += (int) result;
+                    }
+                    return result instanceof DiskFile file ? countReads(DiskFile.class, file) : result;
+                }));
     }
 }
