@@ -10,6 +10,10 @@
 
 **Test.** `ConfirmationScenarioTest`, `ReclaimScenarioTest.reclaimsTheRejectOnlyAfterItsConfirmation` and `ReportIndexTest.reclaimsExactlyTheReportsOfTheExpiredDay`.
 
-**What failed.** A suspended firm's loop of resets stored about 100 bytes for each Logon. Its repeats are now waived once they are written.
+**What failed.** A loop of resets stored about 100 bytes for each Logon, and a record for each run of rejects. The first fix waived the repeats of a suspended firm, and those beyond 64 runs.
+A model showed that two resets then lost 136 of 200 unread rejects. Now such a reset keeps the runs of the previous one (`KeptRuns`), so it waives and stores nothing.
+`repeatsEveryUnconfirmedRejectAtEveryResetAndStoresItOnce` replaces the test that asserted the waiver.
 
-**Cost.** 141=Y after a failed connection repeats up to one HeartBtInt of reports. A broker that never answers a TestRequest keeps all of its reports in the store.
+**What remains.** One reset numbers at most 65,536 runs of notices and rejects, to bound its work. `EndOfDayTest.repeatsEveryLocalMessageOfMoreThan65536RunsAfterAReset` is an expected failure.
+
+**Cost.** 141=Y repeats up to one HeartBtInt of reports. A loop of resets with fewer than 8 runs and 1,024 unconfirmed reports stores about 100 bytes for each run and Logon. A broker that never answers a TestRequest keeps all of its reports in the store.

@@ -10,6 +10,7 @@
 
 **Test.** `ConfirmationScenarioTest.storesTheResponseToAMalformedRequestThatCrossesTheLogoutOfADrain`.
 
-**What remains.** A failed connection still loses a Reject that was written to it.
+**What remains.** A failed connection still loses a Reject that was written to it. The interface has session messages gap-filled, and a BusinessMessageReject beside every Reject would be a second response.
+`recoversTheResponseToAMalformedRequestAfterAFailedConnection` is an expected failure.
 
 **Cost.** One stored message for each such request.

@@ -352,6 +352,8 @@
            description="Above 0: the inbound number for the lowest of refusedBits"/>
     <field name="refusedBits" id="81" type="int64" sinceVersion="5"
            description="The inbound numbers above nextInboundSeqNum whose rejects the body has. Their resends get no further answer"/>
+    <field name="unconfirmedSinceNs" id="82" type="int64" sinceVersion="6"
+           description="Above 0: no unconfirmed message of this connection has an earlier SendingTime"/>
     <data name="body" id="8" type="Payload"
            description="Empty for a session message, else a PendingNotice, BusinessReject or ResponseBlock. With closesSession, empty or an OutputSummary"/>
   </sbe:message>
@@ -874,6 +876,8 @@
            description="A replica that has applied this entry has every ClOrdID of the session that has no report"/>
     <field name="firstUnconfirmedSeqNum" id="76" type="int64" sinceVersion="6"
            description="Of the stored messages below replySeqNum, or replySeqNum if the broker has confirmed all"/>
+    <field name="inboundResetEpoch" id="77" type="int32" sinceVersion="6"
+           description="A reset has ended the inbound numbering of the epochs up to this one"/>
     <data name="appliedSeqNums" id="19" type="Payload" sinceVersion="3"
            description="A bitmap from nextInboundSeqNum on, of the requests whose resend will get no report"/>
   </sbe:message>
@@ -922,6 +926,8 @@
     <field name="lacksClOrdIds" id="7" type="Flag" sinceVersion="4"
            description="The replica cannot list finished orders and earlier ClOrdIDs yet"/>
     <field name="appliedIndex" id="8" type="int64" sinceVersion="5" description="The replica's last entry"/>
+    <field name="tradeCancelReportIndex" id="9" type="int64" sinceVersion="6"
+           description="The session's last trade cancel, or 0. Its order can look as if it had never traded"/>
     <data name="orders" id="5" type="Payload"
            description="Reports, each behind an int32 length. One with an origClOrdId repeats its order for that other ClOrdID, which is free for reuse if the reason is EXPIRED"/>
   </sbe:message>

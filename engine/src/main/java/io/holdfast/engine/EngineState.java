@@ -10,6 +10,7 @@ import io.holdfast.engine.session.DropCopyScopes;
 import io.holdfast.engine.session.FencedEpochs;
 import io.holdfast.engine.session.HeldRequestTable;
 import io.holdfast.engine.session.IndexEvictor;
+import io.holdfast.engine.session.LastTradeCancels;
 import io.holdfast.engine.session.LogonApplier;
 import io.holdfast.engine.session.MovingSessions;
 import io.holdfast.engine.session.OrderRateStates;
@@ -55,6 +56,7 @@ final class EngineState {
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
     final TradeIndex tradeIndex;
+    final LastTradeCancels lastTradeCancels;
     final DelayRecords failoverDelays;
     final DelayRecords commitDelays;
     final CommandResults commandResults;
@@ -86,9 +88,10 @@ final class EngineState {
         this.runs = new SequenceRuns(memory, streams, store.getSegments(), runRecorder);
 
         this.tradeIndex = new TradeIndex(memory, config.store(), this::getLastTradeId);
+        this.lastTradeCancels = new LastTradeCancels(memory);
         this.matching = new MatchingEngine(
                 memory,
-                new ReportRouter(store, streams, runRecorder, directory, venue, tradeIndex, listener),
+                new ReportRouter(store, streams, runRecorder, directory, venue, tradeIndex, lastTradeCancels, listener),
                 config.pipeline(),
                 config.history(),
                 storedHistory);

@@ -150,6 +150,7 @@ final class ReportReader {
                 .status(isKnown ? FetchStatus.OK : FetchStatus.NOT_YET)
                 .cursor(cursor)
                 .lastReportIndex(isKnown ? state.streams.getLastReportIndex(sessionId) : 0)
+                .tradeCancelReportIndex(isKnown ? state.lastTradeCancels.getReportIndex(sessionId) : 0)
                 .lacksClOrdIds(Messages.toFlag(!state.matching.canListAllClOrdIds()))
                 .putOrders(openOrders, 0, openOrdersLength);
         return HEADER_LENGTH + encoder.encodedLength();

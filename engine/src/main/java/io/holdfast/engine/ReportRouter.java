@@ -3,6 +3,7 @@ package io.holdfast.engine;
 import io.holdfast.engine.archive.TradeIndex;
 import io.holdfast.engine.matching.report.ReportSink;
 import io.holdfast.engine.memory.PrefetchQueue;
+import io.holdfast.engine.session.LastTradeCancels;
 import io.holdfast.engine.session.ReportStreams;
 import io.holdfast.engine.session.RunRecorder;
 import io.holdfast.engine.session.SessionDirectory;
@@ -26,6 +27,7 @@ final class ReportRouter implements ReportSink {
     private final SessionDirectory directory;
     private final VenueState venue;
     private final TradeIndex tradeIndex;
+    private final LastTradeCancels lastTradeCancels;
     private final EngineListener listener;
     private final ReportDecoder report = new ReportDecoder();
 
@@ -36,8 +38,10 @@ final class ReportRouter implements ReportSink {
             SessionDirectory directory,
             VenueState venue,
             TradeIndex tradeIndex,
+            LastTradeCancels lastTradeCancels,
             EngineListener listener) {
         this.tradeIndex = tradeIndex;
+        this.lastTradeCancels = lastTradeCancels;
         this.store = store;
         this.streams = streams;
         this.runRecorder = runRecorder;
@@ -65,6 +69,9 @@ final class ReportRouter implements ReportSink {
         long reportIndex = (execType == EXEC_TYPE_REJECTED || execType == EXEC_TYPE_ORDER_STATUS) && !isCopied
                 ? streams.appendPurgeableReport(sessionId, locator)
                 : streams.appendReport(sessionId, locator);
+        if (execType == TradeFields.EXEC_TYPE_TRADE_CANCEL) {
+            lastTradeCancels.onTradeCancel(sessionId, reportIndex);
+        }
         listener.onReportAppended(sessionId, reportIndex, buffer, offset, length);
         if (isCopied) {
             if (mayHaveDropCopy) {

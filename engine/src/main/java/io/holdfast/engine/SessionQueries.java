@@ -216,6 +216,7 @@ public final class SessionQueries {
         int length = getState().sessions.encodeState(sessionId, clientId, buffer, offset);
         new SessionStateEncoder()
                 .wrap(buffer, offset + Messages.HEADER_LENGTH)
+                .inboundResetEpoch(getState().heldRequests.getResetEpoch(sessionId))
                 .sweepPending(Messages.toFlag(hasPendingSweep(sessionId)));
         return length + getState().heldRequests.encodeAppliedSeqNums(sessionId, buffer, offset + length);
     }

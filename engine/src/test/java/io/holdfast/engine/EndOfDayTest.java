@@ -137,6 +137,21 @@ class EndOfDayTest {
         KnownIssue.expectFailure("NOT_YET", () -> assertThat(status).isEqualTo(FetchStatus.OK));
     }
 
+    @Test
+    void repeatsEveryLocalMessageOfMoreThan65536RunsAfterAReset() {
+        int messageCount = (1 << 16) + 1;
+        TestSession absent = fixture.addSession("F");
+        absent.logOn(PRIMARY);
+        for (int index = 0; index < messageCount; index++) {
+            absent.sendBusinessReject(2 + index, 0);
+        }
+
+        absent.resetWithoutDelivery();
+
+        int repeatCount = absent.resendAll().size();
+        KnownIssue.expectFailure("65536", () -> assertThat(repeatCount).isEqualTo(messageCount));
+    }
+
     private TestSession renumberLocalMessageBehindANewerRecord() {
         TestSession absent = fixture.addSession("F");
         TestSession busy = fixture.addSession("G");

@@ -7,9 +7,12 @@ import static io.holdfast.simulation.SessionVenue.getSeqNum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.simulation.SessionVenue.Policy;
+import io.holdfast.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,16 +57,28 @@ class ConfirmationScenarioTest {
         assertThat(listRepeatedQuantities()).containsExactly("2");
     }
 
-    @Test
-    void repeatsNothingAndLeavesNoGapAfterACleanLogout() {
-        venue.fillOrder(2);
-        venue.logOutWithConfirmation();
-        venue.logOn(PRIMARY);
+    @ParameterizedTest
+    @EnumSource(Policy.class)
+    void answersALogoutAtOnceAndRepeatsNothingWithoutAReset(Policy policy) {
+        venue = new SessionVenue(policy);
+
         venue.broker.sendMessage("5", "58=Bye");
-        venue.waitForMessage("35=5");
-        assertThat(venue.listAllMessages())
-                .map(message -> getField(message, 35))
-                .containsExactly("A", "5");
+        venue.runForMs(100);
+
+        assertThat(venue.listAllMessages().getLast()).contains("|35=5|", "|34=3|");
+        venue.runForMs(200_000);
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+        assertThat(venue.broker.listMessages("97=Y")).isEmpty();
+    }
+
+    @Test
+    void asksForTheConfirmationOfManyReportsBeforeItAnswersALogout() {
+        venue.fillOrder(300);
+        venue.broker.sendMessage("5", "58=Bye");
+        venue.answerTestRequest();
+        venue.runForMs(100);
+        assertThat(venue.listAllMessages().getLast()).contains("|35=5|");
 
         venue.logOnWithReset(PRIMARY);
 
@@ -92,19 +107,29 @@ class ConfirmationScenarioTest {
     }
 
     @Test
-    void boundsTheRejectsThatRepeatAtEveryReset() {
+    void repeatsEveryUnconfirmedRejectAtEveryResetAndStoresItOnce() {
         for (int count = 0; count < 100; count++) {
             venue.broker.sendMessage("U1", "58=A");
         }
         venue.runForMs(100);
+        venue.fillOrder(1);
 
-        for (int expectedCount : List.of(100, 64, 64)) {
-            venue.logOnWithReset(PRIMARY);
+        List<Long> storeSizes = new ArrayList<>();
+        for (int count = 0; count < 4; count++) {
+            venue.logOnWithReset(count % 2 == 0 ? PRIMARY : BACKUP);
             venue.broker.sendMessage("0", "112=none");
-            venue.runForMs(100);
-            assertThat(venue.broker.listMessages("35=j")).hasSize(expectedCount);
-            assertThat(venue.broker.listMessages("150=0")).hasSize(1);
+            venue.runForMs(1000);
+            assertThat(venue.broker.listMessages("35=j")).hasSize(100);
+            assertThat(listRepeatedQuantities()).containsExactly("0", "1");
+            assertThat(getSeqNum(venue.listAllMessages().getLast())).isEqualTo(103);
+            storeSizes.add((long) venue.cluster.findLeader().orElseThrow().getGauge("report_store_bytes"));
         }
+
+        assertThat(storeSizes).containsOnly(storeSizes.getFirst());
+        assertThat(venue.requestOrdStatus()).isEqualTo("1");
+        venue.logOutWithConfirmation();
+        venue.logOnWithReset(PRIMARY);
+        assertThat(venue.listAllMessages()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -157,6 +182,76 @@ class ConfirmationScenarioTest {
         assertThat(listRepeatedQuantities()).containsExactly("0", "1", "2", "3");
     }
 
+    /** The engine rejects the new fill first, either ahead of the resend's fill {@code firstQuantity} or after the whole resend. */
+    @ParameterizedTest
+    @ValueSource(ints = {4200, 5001})
+    void repeatsALongResendFromTheLowestRejectBeforeTheAnswerToATestRequest(int firstQuantity) {
+        venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=9000|40=2|44=5|59=1");
+        venue.waitForMessage("150=5");
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.fillOrder(5000);
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("2", "7=4|16=0");
+        venue.waitForMessage("14=5000");
+        venue.fillOrder(1);
+        for (int quantity : List.of(5001, firstQuantity)) {
+            venue.broker.sendMessage("3", "45=" + getSeqNum(venue.waitForMessage("14=" + quantity)) + "|373=10");
+            venue.broker.sendMessage("5", "58=SendingTime accuracy problem");
+        }
+        venue.runForMs(100);
+        venue.broker
+                .listMessages("35=1")
+                .forEach(request -> venue.broker.sendMessage("0", "112=" + getField(request, 112)));
+        venue.waitForMessage("35=5");
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(2000);
+
+        assertThat(listRepeatedQuantities()).hasSize(5002 - firstQuantity).startsWith("" + firstQuantity);
+    }
+
+    @Test
+    void repeatsAReportThatASlowEngineRejectsAfterADrain() {
+        venue.fillOrder(2);
+        venue.drainPrimary(90);
+        venue.broker.setReadEnabled(false);
+        venue.runForMs(10_000);
+        assertThat(venue.cluster.gateways.getFirst().getGauge("gateway_sessions"))
+                .isZero();
+        venue.broker.sendMessage("3", "45=4|373=10");
+        venue.runForMs(100);
+
+        venue.logOn(BACKUP);
+        venue.runForMs(1000);
+
+        assertThat(listRepeatedQuantities()).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 120, 2, 2", "true, 120, 2, 2", "false, 110, 2, ''", "false, 120, 1, ''"})
+    void repeatsAnOldUnconfirmedReportIfItsRejectMayBeLost(
+            boolean isGatewayKilled, int ageS, int lostMessageCount, String expectedQuantities) {
+        venue.fillOrder(1);
+        venue.runForMs(31_000);
+        venue.answerTestRequest();
+        venue.runForMs(20_000);
+        venue.fillOrder(1);
+        venue.runForMs(1000);
+        if (isGatewayKilled) {
+            venue.primary.kill();
+            venue.endFaults();
+        }
+        venue.broker.closeConnection();
+        venue.runForMs(ageS * 1000L);
+        venue.broker.setNextSeqNum(venue.broker.getNextSeqNum() + lostMessageCount);
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(String.join("", listRepeatedQuantities())).isEqualTo(expectedQuantities);
+    }
+
     @Test
     void delaysNoCancelOnDisconnectForAConfirmation() {
         venue = new SessionVenue(Policy.CANCEL_ON_DISCONNECT);
@@ -203,6 +298,23 @@ class ConfirmationScenarioTest {
         venue.broker.sendMessage("2", "7=" + (logoutSeqNum + 1) + "|16=0");
 
         assertThat(venue.waitForMessage("35=j")).contains("|379=BAD|");
+    }
+
+    @Test
+    void recoversTheResponseToAMalformedRequestAfterAFailedConnection() {
+        venue.broker.setReadEnabled(false);
+        venue.broker.sendMessage("D", MALFORMED_ORDER);
+        venue.runForMs(100);
+
+        venue.logOn(PRIMARY);
+        venue.broker.sendMessage("2", "7=3|16=0");
+        venue.waitForMessage("35=4");
+
+        KnownIssue.expectFailure(
+                "the response",
+                () -> assertThat(venue.broker.listMessages("45=3"))
+                        .as("the response")
+                        .isNotEmpty());
     }
 
     private void sendMalformedOrderAheadOfAGap() {

@@ -11,6 +11,8 @@ import io.holdfast.config.MatcherConfig;
 import io.holdfast.config.MatcherSettings;
 import io.holdfast.platform.simulation.SimulatedNode;
 import io.holdfast.platform.simulation.Simulator;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.CancelTradeEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.OpenOrdersEncoder;
@@ -22,6 +24,7 @@ import io.holdfast.protocol.sbe.SubscribeEncoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,6 +211,35 @@ class LateReportScenarioTest {
         relay.setDelayedTemplates(OpenOrdersEncoder.TEMPLATE_ID);
         simulator.runFor(STEP_NS);
         assertThat(broker.listMessages("11=cancel")).singleElement().asString().contains("|150=4|");
+    }
+
+    @Test
+    void includesNoUnsentTradeCancelInANotice() {
+        addRestingOrder();
+        relay.setDelayedTemplates(ReportDeliveryEncoder.TEMPLATE_ID);
+        broker.sendMessage("D", "11=sell|55=SYM0|54=2|38=30|40=2|44=10");
+        simulator.runFor(STEP_NS);
+        CancelTradeEncoder command = new CancelTradeEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .tradeId(1)
+                .price(10 * Messages.PRICE_SCALE)
+                .quantity(30)
+                .buyOrderId(1)
+                .sellOrderId(2)
+                .reason("test");
+        SimulatedOperator.commitCommand(
+                simulator, matcher, new UnsafeBuffer(command.buffer(), 0, command.limit()), () -> {});
+        simulator.runFor(STEP_NS);
+        broker.logOn(/* isReset= */ true);
+        waitUntil(this::hasLogonReply);
+
+        cancelRestingOrder("cancel");
+        simulator.runFor(RESPONSE_TIMEOUT_NS);
+
+        assertThat(broker.listMessages("150=6")).noneMatch(notice -> notice.contains("|151=40|"));
+        relay.setDelayedTemplates();
+        waitUntil(() -> !broker.listMessages("150=4").isEmpty());
+        assertThat(broker.listMessages("150=H")).anyMatch(report -> report.contains("|151=40|"));
     }
 
     @Test

@@ -60,11 +60,12 @@ class RefusedLogonScenarioTest {
     @CsvSource({"NONE, false", "NONE, true", "SCHEDULED_RESET, false", "SCHEDULED_RESET, true"})
     void namesBothNumbersDirectlyAfterACleanLogout(Policy policy, boolean isAtBackup) {
         SessionVenue otherVenue = new SessionVenue(policy);
-        otherVenue.logOutWithConfirmation();
+        otherVenue.broker.sendMessage("5", "58=Bye");
+        otherVenue.waitForMessage("35=5");
 
         otherVenue.broker.tryLogOn(isAtBackup, 2, "141=N");
 
-        assertThat(otherVenue.waitForMessage("35=5")).contains("|34=5|", "expecting 5 but received 2");
+        assertThat(otherVenue.waitForMessage("35=5")).contains("|34=4|", "expecting 4 but received 2");
     }
 
     @Test

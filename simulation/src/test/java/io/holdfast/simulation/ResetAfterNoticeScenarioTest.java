@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** In an outage, a cancel of X gets its notice while a matching order is in doubt. */
@@ -38,6 +39,19 @@ class ResetAfterNoticeScenarioTest {
         resetAndEndOutage();
 
         assertThat(venue.waitForMessage("14=7")).contains("|150=F|", "|39=6|");
+    }
+
+    @Test
+    void keepsThePendingStatusOnTheNextConnection() {
+        holdCancelBehindFill();
+        venue.broker.closeConnection();
+        venue.runForMs(100);
+        venue.endFaults();
+
+        venue.logOnWithReset(SessionVenue.PRIMARY);
+
+        String fill = venue.waitForMessage("14=2");
+        KnownIssue.expectFailure("|39=6|", () -> assertThat(fill).contains("|39=6|"));
     }
 
     private void resetAndEndOutage() {

@@ -218,6 +218,22 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
     }
 
     @Test
+    void sendsNoLogoutBeforeTheResponseToACancelWithoutANotice() {
+        cutOffPrimary();
+        refuseReplace("SELL", "X");
+        broker.allowClose();
+
+        broker.sendMessage("F", "11=C|41=SELL" + BUY);
+        broker.sendMessage("5", "58=Bye");
+        simulator.runFor(3 * SECOND_NS);
+
+        assertThat(broker.listMessages("11=C")).isEmpty();
+        KnownIssue.expectFailure(
+                "the Logout",
+                () -> assertThat(broker.listMessages("35=5")).as("the Logout").isEmpty());
+    }
+
+    @Test
     void respondsToTheCancelOfAnOrderThatIsNotLoadedYet() {
         logOnAndStopLoading();
 

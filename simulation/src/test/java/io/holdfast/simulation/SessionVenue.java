@@ -204,12 +204,12 @@ final class SessionVenue {
         broker.sendMessage("0", "112=" + getField(broker.listMessages("35=1").getLast(), 112));
     }
 
-    /** Logs out like a stock engine that has read everything, which confirms the reports. There must be an unconfirmed one. */
+    /** Answers the next TestRequest, which confirms the reports, and logs out. There must be an unconfirmed report. */
     void logOutWithConfirmation() {
-        int testRequestCount = broker.listMessages("35=1").size();
-        broker.sendMessage("5", "58=Bye");
-        cluster.waitUntil("a TestRequest", () -> broker.listMessages("35=1").size() > testRequestCount);
+        broker.sendMessage("0", "112=none");
+        runForMs(31_000);
         answerTestRequest();
+        broker.sendMessage("5", "58=Bye");
         waitForMessage("35=5");
     }
 

@@ -23,13 +23,21 @@ final class Confirmations {
 
     private static final int COLUMN_COUNT = 5;
 
+    /** The default MaxLatency of stock engines, less the precision of a SendingTime in whole seconds. */
+    private static final long MAX_ACCEPTED_AGE_NS = 119_000_000_000L;
+
     private final LongTable rows;
+
+    /** From cluster version 6: a lower bound on the SendingTime of the last connection's unconfirmed messages, or 0. */
+    private final LongTable unconfirmedTimes;
+
     private final SessionRows sessionRows;
     private final SequenceRuns runs;
     private final ReportStreams streams;
 
     Confirmations(StateMemory memory, SessionRows sessionRows, SequenceRuns runs, ReportStreams streams) {
         this.rows = new LongTable(memory, "sessions.confirmations", COLUMN_COUNT);
+        this.unconfirmedTimes = new LongTable(memory, "sessions.unconfirmed-times", 1);
         this.sessionRows = sessionRows;
         this.runs = runs;
         this.streams = streams;
@@ -38,6 +46,22 @@ final class Confirmations {
     void prefetchForRecord(int sessionId, PrefetchQueue queue) {
         rows.prefetchRow(sessionId, queue);
         rows.prefetchCell(sessionId, SEQ_NUM, queue);
+        unconfirmedTimes.prefetchRow(sessionId, queue);
+    }
+
+    void setUnconfirmedSinceNs(int sessionId, long timeNs) {
+        unconfirmedTimes.setValue(sessionId, 0, timeNs);
+    }
+
+    /** Tells whether the last connection may have had an unconfirmed message that was too old for a stock engine at {@code brokerTimeNs}. */
+    boolean mayHaveExpiredMessage(int sessionId, long brokerTimeNs) {
+        long sinceNs = unconfirmedTimes.getValue(sessionId, 0);
+        if (sinceNs <= 0 || brokerTimeNs < sinceNs + MAX_ACCEPTED_AGE_NS) {
+            return false;
+        }
+        return runs.findNextStoredSeqNum(sessionId, getFinalSeqNum(sessionId) + 1) != Long.MAX_VALUE
+                || (sessionRows.isDeliveryUncertain(sessionId)
+                        && streams.getLastReportIndex(sessionId) > sessionRows.getNumberedReportIndex(sessionId));
     }
 
     /** Must precede the delivery that {@code record} reports. */
@@ -113,18 +137,22 @@ final class Confirmations {
         rows.setValue(sessionId, REPEATED_END_SEQ_NUM, endSeqNum);
     }
 
+    boolean hasRepeatedRange(int sessionId) {
+        return rows.getFlag(sessionId, REPEATED_END_SEQ_NUM);
+    }
+
     void encodeRepeatedRange(int sessionId, SessionStateEncoder state) {
         state.repeatedBeginSeqNum(rows.getValue(sessionId, REPEATED_BEGIN_SEQ_NUM))
                 .repeatedEndSeqNum(rows.getValue(sessionId, REPEATED_END_SEQ_NUM));
     }
 
-    /** Makes the unconfirmed messages undelivered, as far as they are retained. Those through {@code waivedSeqNum} stay delivered, unless they are reports. */
-    void revokeUnconfirmedDelivery(int sessionId, long waivedSeqNum) {
+    /** Makes the unconfirmed messages undelivered, as far as they are retained. */
+    void revokeUnconfirmedDelivery(int sessionId) {
         if (rows.getFlag(sessionId, IS_TRACKED)) {
             sessionRows.revokeDelivery(
                     sessionId,
                     Math.max(rows.getValue(sessionId, REPORT_INDEX), streams.getFirstReportIndex(sessionId) - 1));
-            runs.lowerDeliveredSeqNum(sessionId, Math.max(waivedSeqNum, rows.getValue(sessionId, SEQ_NUM)));
+            runs.lowerDeliveredSeqNum(sessionId, rows.getValue(sessionId, SEQ_NUM));
             rows.setFlag(sessionId, IS_TRACKED, false);
         }
     }

@@ -9,10 +9,13 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -20,6 +23,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntIntConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits each request once, whether its original, a copy or the broker's resend comes first. A request's identity is its
@@ -67,6 +71,7 @@ public final class HeldRequestTable {
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
+    private final UnsafeBuffer convertedRequest = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
 
     /**
      * Creates the table.
@@ -120,6 +125,38 @@ public final class HeldRequestTable {
     public OrderRequestDecoder loadRequest(DirectBuffer buffer, int offset) {
         held.wrapAndApplyHeader(buffer, offset, header).getRequest(requestBuffer, 0, requestBuffer.capacity());
         return request.wrapAndApplyHeader(requestBuffer, 0, header);
+    }
+
+    /**
+     * Returns a HeldRequest for the fenced original of {@code length} bytes at {@code offset}, if a reset has ended its numbering, so that
+     * no resend brings it. Otherwise returns null. Like any held one, a new order or replace is refused.
+     */
+    public @Nullable DirectBuffer convertFencedRequest(DirectBuffer buffer, int offset, int length) {
+        int sessionId = request.wrapAndApplyHeader(buffer, offset, header).sessionId();
+        if (!sessions.version.isAtLeast(ClusterVersion.V6)
+                || request.sessionEpoch() > getResetEpoch(sessionId)
+                || Messages.isQuery(request.requestType())
+                || length > requestBuffer.capacity()
+                || !isKnownSession()) {
+            return null;
+        }
+        long range = ranges.findEpochRange(sessionId, request.sessionEpoch(), request.inboundSeqNum());
+        if (range == UnsettledRanges.NONE) {
+            return null;
+        }
+        requestBuffer.putBytes(0, buffer, offset, length);
+        if (request.requestType() != RequestType.CANCEL && request.requestType() != RequestType.MASS_CANCEL) {
+            requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
+        }
+        // Its gateway has transmitted every earlier held request of the session before it.
+        new HeldRequestEncoder()
+                .wrapAndApplyHeader(convertedRequest, 0, new MessageHeaderEncoder())
+                .logonId(ranges.getLogonId(range))
+                .firstSeqNum(1)
+                .orderId(0)
+                .isClOrdIdInUse(Flag.FALSE)
+                .putRequest(requestBuffer, 0, length);
+        return convertedRequest;
     }
 
     /** For the rules of cluster version 2: tells whether the session has passed the request's number. */
@@ -231,6 +268,16 @@ public final class HeldRequestTable {
                         Messages.MAX_APPLIED_SEQ_NUMS_LENGTH);
         buffer.putInt(offset, length);
         return Messages.LENGTH_PREFIX_SIZE + length;
+    }
+
+    /** Returns the last epoch whose inbound numbering a reset has ended, even a provisional one. */
+    public int getResetEpoch(int sessionId) {
+        if (sessions.getEpoch(sessionId) == 0) {
+            return 0;
+        }
+        return sessions.isResetDeferred(sessionId)
+                ? sessions.getEpoch(sessionId) - 1
+                : (int) rows.getValue(sessionId, RESET_EPOCH);
     }
 
     public void prefetchSession(int sessionId, int round, PrefetchQueue queue) {

@@ -193,7 +193,8 @@ public final class LogonApplier {
                 table.getNextOutboundSeqNum(sessionId) + skippedCount,
                 table.getUnwrittenSeqNum(sessionId) + skippedCount,
                 table.logonHistory.getLastLogoutSeqNum(sessionId),
-                table.logonHistory.getLogoutCount(sessionId));
+                table.logonHistory.getLogoutCount(sessionId),
+                table.confirmations.mayHaveExpiredMessage(sessionId, logon.sendingTimeNs()));
     }
 
     private void acceptLogon(int clientId, LogonDecoder logon, LogonDecision decision, long timestampNs) {
@@ -214,6 +215,10 @@ public final class LogonApplier {
             }
         }
         long replySeqNum = moveFrontierToReply(clientId, sessionId, decision);
+        // An abandoned reset leaves the unconfirmed messages with their numbers.
+        if (table.waivesOnlyConfirmed() && !isReset) {
+            table.confirmations.setUnconfirmedSinceNs(sessionId, timestampNs);
+        }
         boolean wasMoving = movingSessions.isMoving(sessionId);
         if (!table.provisionalLogons.isProvisional(sessionId)) {
             movingSessions.finishMove(sessionId);
@@ -231,7 +236,7 @@ public final class LogonApplier {
             return decision.seqNum();
         }
         switch (decision.numbering()) {
-            case RESET -> numbering.startReset(sessionId);
+            case RESET -> numbering.startReset(sessionId, decision.seqNum());
             case REPEAT -> numbering.repeatUnconfirmedMessages(sessionId, decision.seqNum());
             case PRESET -> {}
             case EXACT -> numbering.numberAllReports(sessionId);

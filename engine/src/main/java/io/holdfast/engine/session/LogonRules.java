@@ -6,6 +6,9 @@ import io.holdfast.protocol.sbe.LogonStep;
 
 /** Decides a Logon, as a pure function. docs/sequence-numbers.md explains the cases. */
 final class LogonRules {
+    /** An engine sends a Reject and a Logout for a message with an old SendingTime. */
+    private static final int REJECTION_MESSAGE_COUNT = 2;
+
     /**
      * @param nextExpectedSeqNum NextExpectedMsgSeqNum(789), or 0
      * @param isOlder whether it was sent before the accepted Logon
@@ -29,6 +32,7 @@ final class LogonRules {
      * @param replySeqNum the number of the reply with that {@code numbering}
      * @param unusedSeqNum the first number that no connection can have written
      * @param lastLogoutSeqNum the highest of the {@code logoutCount} Logouts since the last accepted Logon, or 0
+     * @param mayHaveExpiredMessage whether an unconfirmed message is so old that a stock engine may have rejected it
      */
     record Session(
             boolean isEnabled,
@@ -41,7 +45,8 @@ final class LogonRules {
             long replySeqNum,
             long unusedSeqNum,
             long lastLogoutSeqNum,
-            long logoutCount) {}
+            long logoutCount,
+            boolean mayHaveExpiredMessage) {}
 
     private LogonRules() {}
 
@@ -74,7 +79,11 @@ final class LogonRules {
         if (attempt.hasResetFlag() || (session.isResetDue() && hasRestarted)) {
             return Numbering.RESET;
         }
-        return session.lastLogoutSeqNum() > 0 ? Numbering.REPEAT : session.numbering();
+        // An engine gap-fills a lost Reject, so nothing shows what the missing inbound messages were.
+        boolean mayLackReject = session.mayHaveExpiredMessage()
+                && session.numbering() != Numbering.PRESET
+                && attempt.inboundSeqNum() - session.nextInboundSeqNum() >= REJECTION_MESSAGE_COUNT;
+        return session.lastLogoutSeqNum() > 0 || mayLackReject ? Numbering.REPEAT : session.numbering();
     }
 
     private static LogonOutcome decideOutcome(Attempt attempt, Session session, Numbering numbering, long replySeqNum) {

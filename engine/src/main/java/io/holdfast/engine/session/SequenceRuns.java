@@ -51,8 +51,13 @@ public final class SequenceRuns {
     /** Bounds the work of one reset. A connection's unwritten output and queued requests make fewer runs. */
     private static final int MAX_RENUMBERED_RUN_COUNT = 1 << 16;
 
-    /** Bounds what each Logon of a broker that never confirms adds to the store. */
-    private static final int MAX_RECURRING_RUN_COUNT = 64;
+    // Kept runs follow the reply as a resend, with 43=Y. With fewer runs and fewer reports than these, a reset numbers
+    // them again.
+    private static final int MIN_KEPT_RUN_COUNT = 8;
+    private static final int MIN_KEPT_REPORT_COUNT = 1024;
+
+    /** Above this, the numbers between two runs were skipped, and are no session messages. */
+    private static final int MAX_KEPT_GAP_LENGTH = 1024;
 
     private final LongListPool elements;
     /** The runs below it were dropped by a reset, and only the audit trail reads them. */
@@ -268,21 +273,32 @@ public final class SequenceRuns {
     }
 
     /**
-     * Returns the MsgSeqNum through which the local messages that are already repeats exceed {@link #MAX_RECURRING_RUN_COUNT}, or 0.
-     * Only the runs from {@code firstSeqNum} on count.
+     * Returns the current numbering from MsgSeqNum 2 on, if a reset can keep it: each of its stored messages is an undelivered repeat.
+     * Otherwise returns {@link UndeliveredRuns#NONE}.
      */
-    long findExcessRepeatSeqNum(int sessionId, long firstSeqNum) {
-        long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
-        long firstRun = Math.max(findRun(sessionId, firstSeqNum), endRun - MAX_RENUMBERED_RUN_COUNT);
-        int repeatCount = 0;
-        for (long run = endRun - 1; run >= firstRun; run--) {
-            if (isLocalMessage(sessionId, run)
-                    && (getField(sessionId, run, COUNT_AND_FLAG) & 1) != 0
-                    && ++repeatCount > MAX_RECURRING_RUN_COUNT) {
-                return getEndSeqNum(sessionId, run) - 1;
-            }
+    UndeliveredRuns findKeptRuns(int sessionId, long deliveredReportIndex) {
+        long firstRun = getFirstRun(sessionId);
+        long endRun = getEndRun(sessionId);
+        if (firstRun == endRun
+                || firstRun < notices.getValue(sessionId, FIRST_RENUMBERED_RUN)
+                || getField(sessionId, firstRun, FIRST_SEQ_NUM) <= Math.max(1, getDeliveredSeqNum(sessionId))) {
+            return UndeliveredRuns.NONE;
         }
-        return 0;
+        long endSeqNum = 2;
+        long reportCount = 0;
+        for (long run = firstRun; run < endRun; run++) {
+            boolean hasReports = !isLocalMessage(sessionId, run);
+            if ((getField(sessionId, run, COUNT_AND_FLAG) & 1) == 0
+                    || getField(sessionId, run, FIRST_SEQ_NUM) - endSeqNum > MAX_KEPT_GAP_LENGTH
+                    || (hasReports && getField(sessionId, run, TARGET) != deliveredReportIndex + reportCount + 1)) {
+                return UndeliveredRuns.NONE;
+            }
+            reportCount += hasReports ? getLength(sessionId, run) : 0;
+            endSeqNum = getEndSeqNum(sessionId, run);
+        }
+        return reportCount >= MIN_KEPT_REPORT_COUNT || endRun - firstRun >= MIN_KEPT_RUN_COUNT
+                ? UndeliveredRuns.forKeptRuns(reportCount, endSeqNum - 2 - reportCount)
+                : UndeliveredRuns.NONE;
     }
 
     /** Returns the index before the first report from {@code seqNum} on, {@code numberedIndex} if there is none, or 0 if the search is too long. */

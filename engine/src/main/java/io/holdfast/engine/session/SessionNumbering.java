@@ -341,9 +341,21 @@ public final class SessionNumbering {
     }
 
     /** For a provisional Logon this drops no run. If it is abandoned, the unconfirmed messages stay undelivered. */
-    void startReset(int sessionId) {
+    void startReset(int sessionId, long replySeqNum) {
         if (table.waivesOnlyConfirmed()) {
-            revokeUnconfirmedDelivery(sessionId);
+            long firstSeqNum = table.confirmations.getFinalSeqNum(sessionId) + 1;
+            long endSeqNum = runs.getDeliveredSeqNum(sessionId) + 1;
+            table.confirmations.revokeUnconfirmedDelivery(sessionId);
+            table.keptRuns.setRuns(
+                    sessionId,
+                    replySeqNum == 1
+                                    && table.isResetDeferred(sessionId)
+                                    && !table.confirmations.hasRepeatedRange(sessionId)
+                            ? runs.findKeptRuns(sessionId, table.getDeliveredReportIndex(sessionId))
+                            : UndeliveredRuns.NONE);
+            if (!table.keptRuns.hasRuns(sessionId)) {
+                storeWrittenRange(sessionId, firstSeqNum, endSeqNum);
+            }
         }
         restartNumbering(sessionId, 1);
         rows.restartInboundNumbers(sessionId, 1);
@@ -368,15 +380,16 @@ public final class SessionNumbering {
     }
 
     private void revokeUnconfirmedDelivery(int sessionId) {
-        long firstSeqNum = table.confirmations.getFinalSeqNum(sessionId) + 1;
-        long endSeqNum = runs.getDeliveredSeqNum(sessionId) + 1;
-        long waivedSeqNum = 0;
+        storeWrittenRange(
+                sessionId, table.confirmations.getFinalSeqNum(sessionId) + 1, runs.getDeliveredSeqNum(sessionId) + 1);
+        table.confirmations.revokeUnconfirmedDelivery(sessionId);
+    }
+
+    private void storeWrittenRange(int sessionId, long firstSeqNum, long endSeqNum) {
         if (table.waivesOnlyConfirmed() && runs.findNextStoredSeqNum(sessionId, firstSeqNum) < endSeqNum) {
             unsentNumbers.storeWrittenRange(
                     sessionId, firstSeqNum, endSeqNum, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
-            waivedSeqNum = runs.findExcessRepeatSeqNum(sessionId, firstSeqNum);
         }
-        table.confirmations.revokeUnconfirmedDelivery(sessionId, waivedSeqNum);
     }
 
     private void presetReply(int sessionId, long nextSeqNum) {
@@ -420,8 +433,14 @@ public final class SessionNumbering {
     private void completeDeferredReset(int sessionId) {
         if (table.isResetDeferred(sessionId)) {
             UndeliveredRuns undelivered = table.findRunsToRenumber(sessionId);
-            dropRuns(sessionId);
-            renumberRuns(sessionId, undelivered);
+            if (table.keptRuns.hasRuns(sessionId)) {
+                unsentNumbers.discardRanges(sessionId);
+                rows.numberReports(sessionId, rows.getNumberedReportIndex(sessionId) + undelivered.reportCount());
+                rows.takeSeqNums(sessionId, undelivered.localMessageCount());
+            } else {
+                dropRuns(sessionId);
+                renumberRuns(sessionId, undelivered);
+            }
             completeReset(sessionId, table.getEpoch(sessionId) - 1);
             table.provisionalLogons.onResetCompleted(sessionId);
         }
@@ -445,6 +464,9 @@ public final class SessionNumbering {
 
     private void completeReset(int sessionId, int lastEpochBeforeReset) {
         heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
+        if (table.waivesOnlyConfirmed()) {
+            table.confirmations.setUnconfirmedSinceNs(sessionId, rows.getLogonSendingTimeNs(sessionId));
+        }
         endSubscriptions(sessionId);
         table.legacyRefusals.clearLogouts(sessionId);
     }
@@ -564,6 +586,9 @@ public final class SessionNumbering {
         int sessionId = record.sessionId();
         if (table.repeatsAfterRefusal()) {
             table.confirmations.applyRecord(record);
+        }
+        if (table.waivesOnlyConfirmed() && record.unconfirmedSinceNs() > 0) {
+            table.confirmations.setUnconfirmedSinceNs(sessionId, record.unconfirmedSinceNs());
         }
         rows.markDelivered(sessionId, record.deliveredReportIndex());
         if (table.version.isAtLeast(ClusterVersion.V3)) {

@@ -29,6 +29,7 @@ public final class SessionTable {
     final BrokerClocks brokerClocks;
     final OutagePhases outagePhases;
     final Confirmations confirmations;
+    final KeptRuns keptRuns;
     final LogonHistory logonHistory;
     final LegacyRefusals legacyRefusals;
     final ActiveVersion version;
@@ -62,6 +63,7 @@ public final class SessionTable {
         this.brokerClocks = new BrokerClocks(memory, rows);
         this.outagePhases = new OutagePhases(memory);
         this.confirmations = new Confirmations(memory, rows, runs, streams);
+        this.keptRuns = new KeptRuns(memory);
         this.logonHistory = new LogonHistory(memory);
         this.legacyRefusals = new LegacyRefusals(memory, directory, rows);
     }
@@ -203,9 +205,12 @@ public final class SessionTable {
 
     /** Returns the runs that a deferred reset has yet to number. */
     UndeliveredRuns findRunsToRenumber(int sessionId) {
-        return isResetDeferred(sessionId)
-                ? runs.findUndeliveredRuns(sessionId, getDeliveredReportIndex(sessionId))
-                : UndeliveredRuns.NONE;
+        if (!isResetDeferred(sessionId)) {
+            return UndeliveredRuns.NONE;
+        }
+        return keptRuns.hasRuns(sessionId)
+                ? keptRuns.getRuns(sessionId)
+                : runs.findUndeliveredRuns(sessionId, getDeliveredReportIndex(sessionId));
     }
 
     long getDeliveredReportIndex(int sessionId) {

@@ -8,4 +8,9 @@ package io.holdfast.engine.session;
  */
 record UndeliveredRuns(long firstRun, long endRun, long firstSeqNum, long reportCount, long localMessageCount) {
     static final UndeliveredRuns NONE = new UndeliveredRuns(0, 0, 0, 0, 0);
+
+    /** For runs that keep their numbers. {@code localMessageCount} includes the session messages among them. */
+    static UndeliveredRuns forKeptRuns(long reportCount, long localMessageCount) {
+        return new UndeliveredRuns(0, 0, 0, reportCount, localMessageCount);
+    }
 }

@@ -51,6 +51,9 @@ public final class StateLayout {
                 held-requests.range-refusals.free-nodes held-requests.range-refusals.lists held-requests.range-refusals.nodes
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "sessions.confirmations sessions.logon-history");
+        addRegions(
+                new Region(1, ClusterVersion.V6),
+                "sessions.kept-runs sessions.last-trade-cancels sessions.unconfirmed-times");
         addRegions(new Region(1, ClusterVersion.V5), """
                 moving-sessions.entry-time
                 matching.orderExtensions matching.orderExtensions.buckets matching.orderExtensions.overflow

@@ -26,7 +26,7 @@ public final class FixSession {
     /** For how long a Logout waits for the broker to show that it has no gap. */
     private static final long GAP_PROBE_TIMEOUT_NS = 500_000_000L;
 
-    /** For how long the answer to the broker's Logout waits for that of a TestRequest. Stock engines disconnect after 2 s. */
+    /** For how long a Logout waits for the answer to a TestRequest. Stock engines disconnect 2 s after their own Logout. */
     private static final long CONFIRMATION_TIMEOUT_NS = 1_000_000_000L;
 
     /** A request that its engine has stored for this long would execute late. */
@@ -73,7 +73,7 @@ public final class FixSession {
         ACTIVE,
         /** Input has stopped; the Logout or the reset follows once every request is answered. */
         ENDING,
-        /** The broker has sent its Logout, and only its answer to a TestRequest is still handled. */
+        /** The Logout waits for the answer to a TestRequest, and only that is still handled. */
         CONFIRMING_OUTPUT,
         AWAITING_LOGOUT,
         ENDED
@@ -117,7 +117,7 @@ public final class FixSession {
 
     /** Tells whether the broker's Logout is unanswered only because a TestRequest is. */
     public boolean isConfirmingOutput() {
-        return state == State.CONFIRMING_OUTPUT;
+        return state == State.CONFIRMING_OUTPUT && endReason == DisconnectReason.LOGOUT_BY_BROKER;
     }
 
     /**
@@ -269,7 +269,7 @@ public final class FixSession {
      */
     public boolean continueEnding(long nowNs) {
         if (state == State.CONFIRMING_OUTPUT) {
-            if (host.awaitsTestResponse() && nowNs - confirmationRequestNs < CONFIRMATION_TIMEOUT_NS) {
+            if (host.needsConfirmation(endReason) && nowNs - confirmationRequestNs < CONFIRMATION_TIMEOUT_NS) {
                 return true;
             }
             state = State.ENDING;
@@ -355,10 +355,7 @@ public final class FixSession {
 
     /** An engine reads nothing after the answer to its Logout, so the TestRequest is answered first. */
     private boolean tryRequestConfirmation(long nowNs) {
-        if (endReason != DisconnectReason.LOGOUT_BY_BROKER
-                || confirmationRequestNs != NEVER
-                || host.hasOrdersToCancel()
-                || !host.hasUnconfirmedOutput()) {
+        if (confirmationRequestNs != NEVER || !host.needsConfirmation(endReason)) {
             return false;
         }
         confirmationRequestNs = nowNs;

@@ -63,13 +63,8 @@ public interface SessionHost extends GapQueueBudget {
         return false;
     }
 
-    /** Tells whether the end of the connection cancels an open order, so that no TestRequest may delay it. */
-    default boolean hasOrdersToCancel() {
-        return false;
-    }
-
-    /** Tells whether the venue's last TestRequest is unanswered. */
-    default boolean awaitsTestResponse() {
+    /** Tells whether the Logout for {@code reason} should wait for the answer to a TestRequest. */
+    default boolean needsConfirmation(DisconnectReason reason) {
         return false;
     }
 

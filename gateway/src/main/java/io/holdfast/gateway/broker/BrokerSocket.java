@@ -24,6 +24,9 @@ public final class BrokerSocket implements ConnectionHandler {
     /** Under back pressure. It holds all that a broker has outstanding who waits for the responses to 10,000 requests. */
     private static final int MAX_BACKLOG_LENGTH = 2 * 1024 * 1024;
 
+    /** More than the read-ahead and the kernel's buffers hold, so only a broker that keeps sending reaches it. */
+    private static final int MAX_FINAL_INPUT_LENGTH = 16 * 1024 * 1024;
+
     /** A connection that is read at its firm's rate is suspended far more often. */
     private static final long MAX_SUSPENSION_INTERVAL_NS = 100_000_000L;
 
@@ -203,6 +206,21 @@ public final class BrokerSocket implements ConnectionHandler {
                 backPressureEndNs = backPressureStartNs;
             }
             listener.onInputSuspended();
+        }
+    }
+
+    /** Processes all input at once, for a listener that is about to close the socket. {@code afterTurn} runs after each turn. */
+    public void processFinalInput(Runnable afterTurn) {
+        long endPosition = inputBytes.getHead() + MAX_FINAL_INPUT_LENGTH;
+        boolean hasProgress = true;
+        while (hasProgress && !closed && inputBytes.getHead() < endPosition) {
+            long position = inputBytes.getHead() + inputBytes.getTail();
+            if (inputBytes.getSize() < MAX_READ_AHEAD_LENGTH) {
+                input.readFrom(connection, scheduler.getNowNs());
+            }
+            processTurn();
+            afterTurn.run();
+            hasProgress = inputBytes.getHead() + inputBytes.getTail() > position;
         }
     }
 

@@ -186,7 +186,8 @@ public final class OrderTracker {
             return true;
         }
         AliasType type = usesUpClOrdId ? AliasType.REFUSED : AliasType.REUSABLE;
-        if (!isAmendment(request) || !tryLinkKey(cache, key, type, request, nowNs)) {
+        if (!isAmendment(request) || !tryLinkKey(cache, key, type, request, nowNs) || leadsToNoOrder(cache, key)) {
+            // An alias of a ClOrdID without an order would end at that request's outcome.
             putKeyWithoutOrder(cache, key, request, nowNs);
             cache.addAlias(key, type, key, nowNs);
         }
@@ -287,13 +288,17 @@ public final class OrderTracker {
         return key != 0 && cache.mayFollowDuplicate(key) && isPendingOrRefused(cache, key);
     }
 
-    /** Tells whether the order of the notice of {@code request} may have been filled, replaced or ended since its acknowledgement. */
-    public boolean mayNameChangedOrder(OrderCache cache, OrderRequestDecoder request) {
+    /**
+     * Tells whether the order of the notice of {@code request} may have been filled, replaced or ended since its acknowledgement.
+     * With {@code hasUnsentTradeCancel}, its quantities do not show that.
+     */
+    public boolean mayNameChangedOrder(OrderCache cache, OrderRequestDecoder request, boolean hasUnsentTradeCancel) {
         long key = computeNoticeKey(cache, request);
         return key != 0
                 && findCurrentOrder(cache, key)
                 && state.orderId != 0
-                && (state.leavesQuantity != state.orderQuantity
+                && (hasUnsentTradeCancel
+                        || state.leavesQuantity != state.orderQuantity
                         || cache.hasSeveralKeys(key)
                         || cache.hasDroppedOrders());
     }
@@ -371,6 +376,9 @@ public final class OrderTracker {
             // Its outcome is the status of the first order.
             return;
         }
+        // A repeated replace whose ClOrdID is known may have had its outcome long ago.
+        long key = computeKey(cache, clOrdId);
+        boolean mayHaveOutcome = request.possDup() == Flag.TRUE && (cache.containsOrder(key) || mayLackClOrdIds(cache));
         long origKey = computeTargetKey(cache, request);
         boolean known = !isNew && findCurrentOrder(cache, origKey) && isAcceptedOrPending();
         if (!known) {
@@ -379,9 +387,7 @@ public final class OrderTracker {
         if (!known || state.leavesQuantity > 0) {
             state.ordStatus = isNew ? PENDING_NEW : type == RequestType.REPLACE ? PENDING_REPLACE : PENDING_CANCEL;
         }
-        // A repeated replace may have had its outcome long ago.
-        boolean isAmendment =
-                type == RequestType.CANCEL || (type == RequestType.REPLACE && request.possDup() != Flag.TRUE);
+        boolean isAmendment = type == RequestType.CANCEL || (type == RequestType.REPLACE && !mayHaveOutcome);
         if (isAmendment && known && state.leavesQuantity > 0) {
             amendments.addAmendment(type == RequestType.CANCEL, request.inboundSeqNum(), state);
         }
@@ -474,6 +480,10 @@ public final class OrderTracker {
     /** A request with such a ClOrdID may be a duplicate, so it must not make the ClOrdID lead to its own order. */
     private boolean mayBeMissing(OrderCache cache, long key) {
         return cache.mayBeMissing(key) && !findCurrentOrder(cache, key);
+    }
+
+    private boolean leadsToNoOrder(OrderCache cache, long key) {
+        return cache.findOrder(key, state) && !isAcceptedOrPending();
     }
 
     private boolean isPendingOrRefused(OrderCache cache, long key) {

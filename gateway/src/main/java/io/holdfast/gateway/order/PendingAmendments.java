@@ -108,10 +108,12 @@ public final class PendingAmendments {
         }
         long seqNum = Math.max(
                 seqNums.remove(report.orderId()), report.execType() == EXEC_TYPE_NEW ? unacknowledgedSeqNum : 0);
-        if (seqNum > answeredSeqNum) {
+        // The outcome of a resent request may be that of its copy from an earlier connection.
+        boolean isPending = seqNum > answeredSeqNum && seqNum != -inboundSeqNum;
+        if (isPending) {
             seqNums.put(report.orderId(), seqNum);
         }
-        return seqNum > answeredSeqNum;
+        return isPending;
     }
 
     private void clearAmendments() {

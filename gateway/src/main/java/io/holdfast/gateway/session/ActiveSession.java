@@ -46,6 +46,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     /** Lets a slow reader reach the Logout of a scheduled reset, after which no resend recovers what it missed. */
     private static final long MAX_RESET_LOGOUT_WAIT_NS = 300_000_000_000L;
 
+    /** Up to this many messages stay unconfirmed at the broker's Logout. More would be costly to keep and to repeat. */
+    private static final int MAX_UNCONFIRMED_AT_LOGOUT = 256;
+
     /** Membership of the scheduler's queues. */
     boolean queuedForWork;
 
@@ -96,6 +99,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     private byte[] restartLogonBytes = {};
     private long nextWatermarkNs;
     private int reconnectTimeoutS;
+    private boolean hasBrokerLoggedOut;
+    private boolean isReadingFinalInput;
 
     private enum State {
         CONNECTED,
@@ -221,10 +226,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         flow.removeAll();
     }
 
-    /** Handles the SessionState of a later epoch. After a scheduled reset no resend brings the unanswered requests, so they are held. */
+    /** Handles the SessionState of a later epoch. After a reset no resend brings the unanswered requests, so they are held. */
     public void onLaterEpoch(SessionStateDecoder sessionState) {
-        boolean isReset = sessionState.replySeqNum() < outbound.getNextSeqNum() && sessionState.resetLogonSeqNum() > 0;
-        if (isReset) {
+        if (sessionState.inboundResetEpoch() >= getEpoch()) {
             holdUnansweredRequests();
         }
         onTakenOver();
@@ -232,10 +236,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     private void holdUnansweredRequests() {
         if (client.getActiveVersion() >= ClusterVersion.V6) {
-            if (isConnected()) {
-                socket.onReadable();
-            }
             lateResponder.holdFencedRequests(flow, outbound);
+            if (isConnected()) {
+                isReadingFinalInput = true;
+                socket.processFinalInput(() -> lateResponder.holdFencedRequests(flow, outbound));
+                isReadingFinalInput = false;
+            }
         }
     }
 
@@ -249,8 +255,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             flow.onSessionState(sessionState, outbound.getReportIndex());
         } else if (isConnected() && !logonResolver.tryDeclineHandover(sessionState, protocol.getNextInboundSeqNum())) {
             // The broker has left, and its new Logon waits for this epoch's closing record.
-            if (sessionState.handoverInboundSeqNum() == 0
-                    && entry.getDefinition().resetAtEndOfDay()) {
+            if (sessionState.handoverInboundSeqNum() == 0) {
                 // That Logon is a reset, and may have fenced this epoch while the gateway was paused.
                 holdUnansweredRequests();
             }
@@ -453,6 +458,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         }
         if (nowNs - nextWatermarkNs >= 0) {
             nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+            delivery.advanceTime(outbound.getLastStoredSeqNum(), clock.getEpochNs());
             if (delivery.pollTestRequestDue(outbound.getLastStoredSeqNum(), nowNs)
                     && client.getLeaderLink() != null
                     && !isResending()
@@ -471,7 +477,8 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean canAcceptMessage() {
-        return canRespond() && !flow.isFull() && (hasCredit() || gate.isExempt(socket.peekMessage()));
+        return canRespond()
+                && (isReadingFinalInput || (!flow.isFull() && (hasCredit() || gate.isExempt(socket.peekMessage()))));
     }
 
     private boolean canRespond() {
@@ -664,13 +671,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     @Override
-    public boolean hasOrdersToCancel() {
-        return entry.getDefinition().cancelOnDisconnect() && getOpenOrderCount() > 0;
-    }
-
-    @Override
-    public boolean awaitsTestResponse() {
-        return delivery.awaitsTestResponse();
+    public boolean needsConfirmation(DisconnectReason reason) {
+        boolean hasBacklog = reason == DisconnectReason.LOGOUT_BY_BROKER
+                && delivery.countUnconfirmedSeqNums(outbound.getLastStoredSeqNum()) > MAX_UNCONFIRMED_AT_LOGOUT;
+        // The wait would delay cancel-on-disconnect.
+        return (hasBacklog || delivery.hasTentativeReject())
+                && !(entry.getDefinition().cancelOnDisconnect() && getOpenOrderCount() > 0);
     }
 
     @Override
@@ -698,7 +704,6 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public void logOutForSuspension() {
-        delivery.onSuspension();
         protocol.logOut(SuspensionLogout.LOGOUT_TEXT, DisconnectReason.STORAGE_LIMIT);
     }
 
@@ -731,12 +736,12 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             closeReason = reason;
         } else if (state == State.CONNECTED) {
             protocol.replaceDeferredRejects();
-            if (reason == closeReason && reason != DisconnectReason.FLOODING) {
-                socket.closeAfterDelivery();
-            } else if (mayRejectOutputLate(reason)) {
+            if (mayRejectOutputLate(reason)) {
                 LateRejectReader reader = new LateRejectReader(socket, this::tryScheduleRepeat);
                 entry.setLateRejectReader(reader);
                 reader.startReading();
+            } else if (reason == closeReason && reason != DisconnectReason.FLOODING) {
+                socket.closeAfterDelivery();
             } else {
                 socket.close();
             }
@@ -753,6 +758,10 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
                 delivery.stopTracking();
             }
         } else if (message.getMsgType() == MsgTypes.HEARTBEAT) {
+            long firstRepeatedSeqNum = delivery.resolveTentativeReject(message.getLong(Tags.TEST_REQ_ID));
+            if (firstRepeatedSeqNum != 0) {
+                outbound.appendRepeat(firstRepeatedSeqNum);
+            }
             delivery.onTestResponse(message.getLong(Tags.TEST_REQ_ID));
         }
         if (message.getMsgType() != MsgTypes.LOGOUT) {
@@ -760,6 +769,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         } else if (!outbound.hasSentLogout()) {
             massAnswers.onBrokerLogout();
         }
+        hasBrokerLoggedOut |= message.getMsgType() == MsgTypes.LOGOUT;
     }
 
     /** An engine counts a message that it rejects for its SendingTime, so only a new MsgSeqNum can bring it again. That takes a Logon. */
@@ -771,8 +781,9 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
             return false;
         }
         long seqNum = message.getLong(Tags.REF_SEQ_NUM);
+        boolean isNewMessage = seqNum > grant.replySeqNum() + grant.renumberedCount();
         long firstSeqNum = seqNum >= 1 && seqNum < outbound.getNextSeqNum()
-                ? delivery.onSendingTimeReject(seqNum, resender.mayPrecedeResend(seqNum, grant.replySeqNum()))
+                ? delivery.onSendingTimeReject(seqNum, isNewMessage && resender.hasResend())
                 : 0;
         if (firstSeqNum == 0) {
             return false;
@@ -786,7 +797,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     /** Tells whether the broker may yet find an unconfirmed message in its socket's buffer, and reject it for its SendingTime. */
     private boolean mayRejectOutputLate(DisconnectReason reason) {
-        return (reason == DisconnectReason.SLOW_READER || reason == DisconnectReason.HEARTBEAT_TIMEOUT)
+        boolean isLogoutUnanswered =
+                reason == DisconnectReason.LOGOUT_BY_VENUE && !hasBrokerLoggedOut && !mayHaveUnreadOutput();
+        return (reason == DisconnectReason.SLOW_READER
+                        || reason == DisconnectReason.HEARTBEAT_TIMEOUT
+                        || isLogoutUnanswered)
                 && hasUnconfirmedOutput();
     }
 

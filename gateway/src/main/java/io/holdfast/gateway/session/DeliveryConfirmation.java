@@ -8,8 +8,8 @@ final class DeliveryConfirmation {
     private static final int MAX_PROBE_COUNT = 64;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** A TestRequest, with the last report and the last stored message before it. */
-    record Probe(long testRequestSeqNum, long reportIndex, long storedSeqNum) {}
+    /** A TestRequest, with the last report and the last stored message before it. No later message has a SendingTime before {@code epochNs}. */
+    record Probe(long testRequestSeqNum, long reportIndex, long storedSeqNum, long epochNs) {}
 
     private final long intervalNs;
     private final ArrayDeque<Probe> probes = new ArrayDeque<>(0);
@@ -37,10 +37,6 @@ final class DeliveryConfirmation {
         probes.add(probe);
         probedSeqNum = probe.storedSeqNum();
         dueNs = NEVER;
-    }
-
-    boolean hasUnansweredProbe() {
-        return !probes.isEmpty();
     }
 
     /** Removes the probe with {@code testRequestSeqNum} and the earlier ones. Returns null if there is no such probe. */

@@ -9,7 +9,6 @@ package io.holdfast.gateway.session;
 final class DeliveryTracker {
     private final boolean needsConfirmation;
     private final long grantedReportIndex;
-    private final long possResendReportIndex;
     private final long replySeqNum;
     private final long repeatedBeginSeqNum;
     private final long repeatedEndSeqNum;
@@ -31,8 +30,15 @@ final class DeliveryTracker {
     private long confirmedSeqNum;
     private boolean hasBrokerResponded;
     private boolean hasRejectedOutput;
-    private boolean isSuspended;
+    private boolean hasAnsweredProbe;
     private boolean isStopped;
+
+    /** The lowest rejected MsgSeqNum while the Reject of a lower one may still follow. Otherwise 0. */
+    private long tentativeRejectSeqNum;
+
+    // Lower bounds on the SendingTime of the next message and of the unconfirmed ones, or 0.
+    private long epochNs;
+    private long unconfirmedSinceNs;
 
     /** An engine only queues the new messages until its ResendRequest is served, and discards them at a Logout. */
     private boolean isResendPending;
@@ -46,7 +52,6 @@ final class DeliveryTracker {
         confirmation = new DeliveryConfirmation(probeIntervalNs);
         confirmedSeqNum = grant.firstUnconfirmedSeqNum() - 1;
         grantedReportIndex = grant.deliveredReportIndex();
-        possResendReportIndex = grant.possResendReportIndex();
         replySeqNum = grant.replySeqNum();
         repeatedBeginSeqNum = grant.repeatedBeginSeqNum();
         repeatedEndSeqNum = grant.repeatedEndSeqNum();
@@ -75,13 +80,11 @@ final class DeliveryTracker {
     }
 
     long getConfirmedReportIndex() {
-        return hasBrokerResponded
-                ? Math.max(confirmedReportIndex, areRepeatsWaived() ? getContiguousReportIndex() : 0)
-                : 0;
+        return hasBrokerResponded ? confirmedReportIndex : 0;
     }
 
     long getConfirmedSeqNum() {
-        return hasBrokerResponded ? Math.max(confirmedSeqNum, areRepeatsWaived() ? getContiguousSeqNum() : 0) : 0;
+        return hasBrokerResponded ? confirmedSeqNum : 0;
     }
 
     boolean hasBrokerResponded() {
@@ -124,7 +127,11 @@ final class DeliveryTracker {
 
     /** Tells whether the answer to a TestRequest would confirm a message. {@code lastStoredSeqNum} is the last one that is numbered. */
     boolean hasUnconfirmedOutput(long lastStoredSeqNum) {
-        return getConfirmableSeqNum(lastStoredSeqNum) > confirmedSeqNum;
+        return countUnconfirmedSeqNums(lastStoredSeqNum) > 0;
+    }
+
+    long countUnconfirmedSeqNums(long lastStoredSeqNum) {
+        return Math.max(0, getConfirmableSeqNum(lastStoredSeqNum) - confirmedSeqNum);
     }
 
     boolean pollTestRequestDue(long lastStoredSeqNum, long nowNs) {
@@ -132,14 +139,21 @@ final class DeliveryTracker {
                 hasUnconfirmedOutput(lastStoredSeqNum) ? getConfirmableSeqNum(lastStoredSeqNum) : 0, nowNs);
     }
 
-    boolean awaitsTestResponse() {
-        return confirmation.hasUnansweredProbe();
+    long getUnconfirmedSinceNs() {
+        return unconfirmedSinceNs;
+    }
+
+    void advanceTime(long lastStoredSeqNum, long nowEpochNs) {
+        epochNs = nowEpochNs;
+        if (Math.max(writtenSeqNum, lastStoredSeqNum) <= confirmedSeqNum) {
+            unconfirmedSinceNs = epochNs;
+        }
     }
 
     void onTestRequest(long seqNum, long reportIndex, long lastStoredSeqNum) {
         // The messages that a reset has renumbered precede every TestRequest.
-        confirmation.addProbe(
-                new DeliveryConfirmation.Probe(seqNum, reportIndex, Math.max(writtenSeqNum, lastStoredSeqNum)));
+        confirmation.addProbe(new DeliveryConfirmation.Probe(
+                seqNum, reportIndex, Math.max(writtenSeqNum, lastStoredSeqNum), epochNs));
     }
 
     /** An engine answers in sequence, so it has read all before the venue's TestRequest with {@code testRequestSeqNum}. */
@@ -148,6 +162,7 @@ final class DeliveryTracker {
         if (probe == null || hasRejectedOutput) {
             return;
         }
+        hasAnsweredProbe = true;
         if (!isStopped) {
             // The queue of a slow reader may never be empty.
             writtenReportIndex = Math.max(writtenReportIndex, probe.reportIndex());
@@ -158,6 +173,8 @@ final class DeliveryTracker {
                 Math.min(probe.storedSeqNum(), getContiguousSeqNum()));
         if (confirmedSeqNum < probe.storedSeqNum()) {
             confirmation.requireNewProbe();
+        } else {
+            unconfirmedSinceNs = Math.max(unconfirmedSinceNs, probe.epochNs());
         }
     }
 
@@ -170,22 +187,36 @@ final class DeliveryTracker {
      * The broker has discarded {@code seqNum} for its SendingTime, so no later answer confirms anything. Returns the MsgSeqNum from
      * which the messages must repeat, or 0 if they already do.
      *
-     * @param mayPrecedeResend whether the engine may have rejected it above its gap, which then proves nothing about the earlier messages
+     * @param hasResend whether the connection has a resend, ahead of which the engine may have rejected a new message
      */
-    long onSendingTimeReject(long seqNum, boolean mayPrecedeResend) {
-        if (hasRejectedOutput || seqNum < repeatedEndSeqNum) {
+    long onSendingTimeReject(long seqNum, boolean hasResend) {
+        if (seqNum < repeatedEndSeqNum) {
+            return 0;
+        }
+        if (hasRejectedOutput) {
+            tentativeRejectSeqNum = Math.min(tentativeRejectSeqNum, seqNum);
             return 0;
         }
         hasRejectedOutput = true;
-        if (mayPrecedeResend) {
+        if (hasResend && !hasAnsweredProbe) {
+            tentativeRejectSeqNum = seqNum;
             return Math.min(seqNum, confirmedSeqNum + 1);
         }
-        return hasGap() ? Math.min(seqNum, gapBeginSeqNum) : seqNum;
+        return findFirstRepeatedSeqNum(seqNum);
     }
 
-    /** Each repeat is recorded, so a suspended firm that resets in a loop and never confirms would exceed the storage budget. */
-    void onSuspension() {
-        isSuspended = true;
+    boolean hasTentativeReject() {
+        return tentativeRejectSeqNum != 0;
+    }
+
+    /** The answer to a later TestRequest follows all earlier Rejects. Returns the MsgSeqNum from which the messages must repeat, or 0. */
+    long resolveTentativeReject(long testRequestSeqNum) {
+        long seqNum = tentativeRejectSeqNum;
+        if (seqNum == 0 || testRequestSeqNum <= seqNum || confirmation.takeProbe(testRequestSeqNum) == null) {
+            return 0;
+        }
+        tentativeRejectSeqNum = 0;
+        return findFirstRepeatedSeqNum(seqNum);
     }
 
     /** Counts no further output. An engine handles a Logout ahead of its gap, and discards the rest of the resend. */
@@ -229,9 +260,8 @@ final class DeliveryTracker {
         }
     }
 
-    /** Tells whether a suspended session has had nothing but the repeats of its reset. */
-    private boolean areRepeatsWaived() {
-        return isSuspended && replySeqNum == 1 && getContiguousReportIndex() <= possResendReportIndex;
+    private long findFirstRepeatedSeqNum(long rejectedSeqNum) {
+        return hasGap() ? Math.min(rejectedSeqNum, gapBeginSeqNum) : rejectedSeqNum;
     }
 
     private void confirmThrough(long reportIndex, long seqNum) {

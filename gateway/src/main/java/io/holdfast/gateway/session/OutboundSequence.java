@@ -275,7 +275,8 @@ final class OutboundSequence {
                 .deliveredReportIndex(delivery.getDeliveredReportIndex())
                 .deliveredSeqNum(delivery.getDeliveredSeqNum())
                 .confirmedReportIndex(delivery.getConfirmedReportIndex())
-                .confirmedSeqNum(delivery.getConfirmedSeqNum());
+                .confirmedSeqNum(delivery.getConfirmedSeqNum())
+                .unconfirmedSinceNs(delivery.getUnconfirmedSinceNs());
     }
 
     /** Sums the values of a watermark. Each only rises, so the sum changes exactly when one of them does. */

@@ -2,6 +2,7 @@ package io.holdfast.gateway.session;
 
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.gateway.order.PendingAmendments;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.LogonResolution;
@@ -17,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes SequenceRecords and appends them to the record stream. */
 public final class RecordWriter {
+    /** Records with a body fill the journal in an outage, so they omit the field that watermarks carry often enough. */
+    static final int RESPONSE_BLOCK_LENGTH = SequenceRecordEncoder.unconfirmedSinceNsEncodingOffset();
+
     private final RecordStream records;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
     private final SequenceRecordEncoder encoder = new SequenceRecordEncoder();
@@ -60,6 +64,7 @@ public final class RecordWriter {
                 .confirmedSeqNum(0)
                 .firstRefusedSeqNum(0)
                 .refusedBits(0)
+                .unconfirmedSinceNs(0)
                 .closesSession(Flag.FALSE);
     }
 
@@ -69,6 +74,10 @@ public final class RecordWriter {
     }
 
     long appendRecord(DirectBuffer body, int bodyLength) {
+        if (bodyLength > 0) {
+            headerEncoder.wrap(buffer, 0).version(ClusterVersion.V5).blockLength(RESPONSE_BLOCK_LENGTH);
+            encoder.limit(Messages.HEADER_LENGTH + RESPONSE_BLOCK_LENGTH);
+        }
         encoder.putBody(body, 0, bodyLength);
         return records.append(buffer, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
     }

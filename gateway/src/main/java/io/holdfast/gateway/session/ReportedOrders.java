@@ -82,6 +82,9 @@ final class ReportedOrders implements Fetch {
     /** The newest report whose effect the loaded orders may show. */
     private long lastReportIndex;
 
+    /** The newest trade cancel among those reports. */
+    private long tradeCancelReportIndex;
+
     ReportedOrders(
             LoopClock clock,
             FetchScheduler fetches,
@@ -213,7 +216,8 @@ final class ReportedOrders implements Fetch {
     private boolean hasLoadedOrder(OrderRequestDecoder request, long sentReportIndex) {
         return !orderTracker.mayLackOrder(cache, request, mayLackClOrdIds(sentReportIndex))
                 && !orderTracker.mayFollowDuplicate(cache, request)
-                && !(sentReportIndex < lastReportIndex && orderTracker.mayNameChangedOrder(cache, request));
+                && !(sentReportIndex < lastReportIndex
+                        && orderTracker.mayNameChangedOrder(cache, request, sentReportIndex < tradeCancelReportIndex));
     }
 
     /** Fetches the order that {@code request} names if the cache may lack it. Returns true while the response must wait for it. */
@@ -308,6 +312,7 @@ final class ReportedOrders implements Fetch {
         oldestPageIndex = Math.min(oldestPageIndex, reply.appliedIndex());
         if (!complete) {
             lastReportIndex = Math.max(lastReportIndex, reply.lastReportIndex());
+            tradeCancelReportIndex = Math.max(tradeCancelReportIndex, reply.tradeCancelReportIndex());
         }
         int position = reply.limit() + OpenOrdersDecoder.ordersHeaderLength();
         int limit = position + reply.ordersLength();

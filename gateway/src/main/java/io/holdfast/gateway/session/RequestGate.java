@@ -11,7 +11,6 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.BusinessRejectReason;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
-import io.holdfast.protocol.sbe.SequenceRecordEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +125,7 @@ record RequestGate(
         outbound.sendLocalMessage(rejects.getBuffer(), length);
         entry.getAdmission()
                 .onGatewayResponse(
-                        /* responseCount= */ 1, Messages.HEADER_LENGTH + SequenceRecordEncoder.BLOCK_LENGTH + length);
+                        /* responseCount= */ 1, Messages.HEADER_LENGTH + RecordWriter.RESPONSE_BLOCK_LENGTH + length);
     }
 
     /** Returns false only if the cancel or mass cancel is certain to find no live order, and has had no outcome before. */

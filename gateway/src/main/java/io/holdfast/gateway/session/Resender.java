@@ -28,9 +28,6 @@ final class Resender implements Fetch {
     private static final int MAX_QUEUED_RANGES = 16;
     private static final int MAX_SHORT_RANGE_LENGTH = 64;
 
-    /** A resend above this length can itself make the new messages that an engine queues too old. */
-    private static final int MAX_REPEATED_RESEND_LENGTH = 4096;
-
     private final FetchScheduler fetches;
     private final Metrics.Counter resentMessages;
     private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -134,17 +131,9 @@ final class Resender implements Fetch {
         return hasCancelledRequest || ranges.stream().anyMatch(range -> !range.isUnrequested);
     }
 
-    /** Tells whether the new message {@code seqNum} may have reached the broker ahead of a part of a resend. */
-    boolean mayPrecedeResend(long seqNum, long replySeqNum) {
-        if (seqNum < replySeqNum) {
-            return false;
-        }
-        // A much later message follows many that were accepted. To repeat those too could keep a slow engine from ever
-        // advancing.
-        return hasUnservedRequest()
-                || (firstResentSeqNum < endResentSeqNum
-                        && endResentSeqNum - firstResentSeqNum <= MAX_REPEATED_RESEND_LENGTH
-                        && seqNum - Math.max(endResentSeqNum, replySeqNum) <= MAX_SHORT_RANGE_LENGTH);
+    /** Tells whether a stored message was resent on this connection, or may yet be. */
+    boolean hasResend() {
+        return hasUnservedRequest() || firstResentSeqNum < endResentSeqNum;
     }
 
     boolean isFull() {

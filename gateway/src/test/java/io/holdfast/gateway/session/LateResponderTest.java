@@ -15,7 +15,6 @@ import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.SequenceRecordDecoder;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -224,9 +223,19 @@ class LateResponderTest {
 
         sendFill(3, "X", 40);
 
-        String ordStatus = broker.expectMessage("150=F|14=40|151=60").get("39");
-        KnownIssue.expectFailure(
-                "OrdStatus", () -> assertThat(ordStatus).as("OrdStatus").isEqualTo("E"));
+        broker.expectMessage("150=F|14=40|151=60|39=E");
+    }
+
+    @Test
+    void marksNoFillAsPendingAfterTheOutcomeOfTheCopyOfAResentReplace() {
+        fixture.getLeader().setCommitsOnReceipt(false);
+        broker.sendMessage("G", "43=Y|122=20200101-00:00:00.000|11=Y|41=X|55=SYM0|54=1|38=90|40=2|44=10");
+        broker.expectMessage("11=Y|150=E");
+
+        refuseReplace(3, "Y", -3);
+        sendFill(4, "X", 40);
+
+        broker.expectMessage("150=F|14=40|151=60|39=1");
     }
 
     @Test

@@ -176,8 +176,8 @@ class BrokerCasesTest {
         buyer.expectMessage("35=5");
         buyer.expectDisconnect();
 
-        buyer.setNextSeqNum(5);
-        buyer.logOn(cluster.getFixAddress(0)).assertFields("34=5");
+        buyer.setNextSeqNum(4);
+        buyer.logOn(cluster.getFixAddress(0)).assertFields("34=4");
         assertThat(buyer.expectResponse("35=2|7=2|16=2", "43=Y").getContent()).isEqualTo(report.getContent());
     }
 

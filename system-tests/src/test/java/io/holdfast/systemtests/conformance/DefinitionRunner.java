@@ -32,7 +32,6 @@ final class DefinitionRunner implements AutoCloseable {
     private final TestCluster cluster;
     private final Map<String, FixSocket> connections = new HashMap<>();
     private TestSession session;
-    private boolean hasSentLogout;
 
     DefinitionRunner(TestCluster cluster) {
         this.cluster = cluster;
@@ -62,10 +61,7 @@ final class DefinitionRunner implements AutoCloseable {
         String connectionId = step.group(2) == null ? "1" : step.group(2);
         String argument = step.group(3);
         switch (step.group(1)) {
-            case "I" -> {
-                hasSentLogout = argument.contains("|35=5|");
-                connections.get(connectionId).writeText(completeMessage(argument));
-            }
+            case "I" -> connections.get(connectionId).writeText(completeMessage(argument));
             case "E" -> expectMessage(connections.get(connectionId), argument);
             case "e" -> {
                 connections.get(connectionId).expectDisconnect();
@@ -107,13 +103,9 @@ final class DefinitionRunner implements AutoCloseable {
     }
 
     private void expectMessage(FixSocket connection, String template) {
-        ReceivedMessage message = readMessage(connection);
+        ReceivedMessage message =
+                connection.readMessage().orElseThrow(() -> new AssertionError("the connection is closed"));
         Map<Integer, String> expected = FixText.parseFields(replaceCompId(template));
-        if (hasSentLogout && expected.get(35).equals("5") && message.hasFields("35=1|34=" + expected.get(34))) {
-            // FIX recommends a TestRequest before a Logout. The definitions do not answer it.
-            expected.put(34, Long.toString(message.getSeqNum() + 1));
-            message = readMessage(connection);
-        }
         Map<Integer, String> actual = new HashMap<>(message.fields());
         if (expected.get(35).equals("D")) {
             // The venue's one ExecutionReport for the order stands for its echo.
@@ -126,10 +118,6 @@ final class DefinitionRunner implements AutoCloseable {
         expected.keySet().removeAll(IGNORED_TAGS);
         actual.keySet().removeAll(IGNORED_TAGS);
         assertThat(actual).withFailMessage("received %s", message).isEqualTo(expected);
-    }
-
-    private static ReceivedMessage readMessage(FixSocket connection) {
-        return connection.readMessage().orElseThrow(() -> new AssertionError("the connection is closed"));
     }
 
     private String replaceCompId(String template) {

@@ -48,16 +48,16 @@ class SequenceRecoveryTest {
     @Test
     void servesResendRequestsOfBothSidesRightAfterLogon() {
         fillOrderWhileLoggedOut();
-        broker.setNextSeqNum(6);
+        broker.setNextSeqNum(5);
 
         broker.sendLogon(gateway, "108=120");
-        broker.sendMessage("35=2|7=5|16=0");
+        broker.sendMessage("35=2|7=4|16=0");
 
-        broker.expectMessage("35=A|34=6");
-        broker.expectMessage("35=2|34=7|7=5|16=0");
-        broker.expectMessage("35=8|34=5|43=Y|150=F");
-        broker.expectMessage("35=4|34=6|123=Y|36=8");
-        broker.sendGapFill(5, 8);
+        broker.expectMessage("35=A|34=5");
+        broker.expectMessage("35=2|34=6|7=4|16=0");
+        broker.expectMessage("35=8|34=4|43=Y|150=F");
+        broker.expectMessage("35=4|34=5|123=Y|36=7");
+        broker.sendGapFill(4, 7);
         broker.expectNoOtherMessage();
     }
 
@@ -112,7 +112,7 @@ class SequenceRecoveryTest {
             other.expectDisconnect();
         }
 
-        broker.logOn(gateway).assertFields("34=5");
+        broker.logOn(gateway).assertFields("34=4");
         ReceivedMessage resent = broker.expectResponse("35=2|7=2|16=2", "34=2|43=Y");
         assertThat(resent.getContent()).isEqualTo(acknowledgement.getContent());
     }
@@ -184,11 +184,11 @@ class SequenceRecoveryTest {
     void resendsFromNextExpectedMsgSeqNumUnasked() {
         fillOrderWhileLoggedOut();
 
-        broker.sendLogon(gateway, "108=120|789=5");
+        broker.sendLogon(gateway, "108=120|789=4");
 
-        broker.expectMessage("35=A|34=6|789=6");
-        broker.expectMessage("35=8|34=5|43=Y|150=F");
-        broker.expectMessage("35=4|34=6|36=7");
+        broker.expectMessage("35=A|34=5|789=5");
+        broker.expectMessage("35=8|34=4|43=Y|150=F");
+        broker.expectMessage("35=4|34=5|36=6");
         broker.expectNoOtherMessage();
     }
 
@@ -210,7 +210,8 @@ class SequenceRecoveryTest {
 
         broker.logOnWithReset(gateway);
 
-        broker.expectMessage("35=8|34=2|43=|11=A|150=F");
+        broker.expectMessage("35=8|34=2|43=|97=Y|11=A|150=0");
+        broker.expectMessage("35=8|34=3|43=|11=A|150=F");
         broker.expectResponse(formatBuy("A", symbol, 10, "5"), "150=8|103=6|39=2");
     }
 
@@ -222,7 +223,8 @@ class SequenceRecoveryTest {
 
         broker.logOnWithReset(gateway);
 
-        broker.expectMessage("35=8|34=2|11=A|150=F");
+        broker.expectMessage("35=8|34=2|97=Y|11=A|150=0");
+        broker.expectMessage("35=8|34=3|11=A|150=F");
     }
 
     @Test
@@ -271,7 +273,7 @@ class SequenceRecoveryTest {
         broker.expectMessage("11=A|150=8|103=6|39=0");
     }
 
-    /** Leaves the venue's fill at number 5 undelivered, and 5 as the next number that the venue expects. */
+    /** Leaves the venue's fill at number 4 undelivered, and 4 as the next number that the venue expects. */
     private void fillOrderWhileLoggedOut() {
         broker.expectResponse(formatBuy("A", symbol, 10, "5"), "34=2|150=0");
         broker.logOut();

@@ -59,7 +59,7 @@ class SessionMoveTest {
             refused.expectMessage("35=5|34=1");
             refused.expectDisconnect();
 
-            broker.logOn(CLUSTER.getFixAddress(0)).assertFields("34=5");
+            broker.logOn(CLUSTER.getFixAddress(0)).assertFields("34=4");
             assertThat(broker.expectResponse("35=2|7=2|16=2", "43=Y").getContent())
                     .isEqualTo(report.getContent());
         }

@@ -71,10 +71,11 @@ class TradingDayTest {
 
             resetting.setNextSeqNum(1);
             resetting.logOn(cluster.getFixAddress(0)).assertFields("34=1");
-            resetting.expectMessage("34=2|11=DAY|150=C");
+            resetting.expectMessage("34=2|11=DAY|150=0|97=Y");
+            resetting.expectMessage("34=3|11=DAY|150=C");
             resetting.expectNoOtherMessage();
-            continuing.logOn(cluster.getFixAddress(0)).assertFields("34=6");
-            continuing.expectResponse("35=2|7=5|16=5", "34=5|43=Y|11=DAY|150=C");
+            continuing.logOn(cluster.getFixAddress(0)).assertFields("34=5");
+            continuing.expectResponse("35=2|7=4|16=4", "34=4|43=Y|11=DAY|150=C");
         }
     }
 

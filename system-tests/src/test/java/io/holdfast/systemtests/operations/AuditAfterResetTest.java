@@ -34,7 +34,7 @@ class AuditAfterResetTest {
                 FixClient seller = new FixClient(cluster.addSession())) {
             buyer.logOn(cluster.getFixAddress(0));
             buyer.expectResponse(Orders.formatBuy("B", symbol, 1, "5"), "150=0");
-            buyer.logOut();
+            buyer.logOutWithConfirmation(cluster.getFixAddress(0));
             cluster.waitUntilLoggedOut(session);
             seller.logOn(cluster.getFixAddress(0));
             seller.expectResponse(Orders.formatSell("S", symbol, 1, "5"), "150=0");
@@ -90,7 +90,7 @@ class AuditAfterResetTest {
     @ValueSource(booleans = {false, true})
     void printsSeqNumThatWasResent(boolean isGatewayKilled) {
         try (FixClient buyer = logOnWithOldNumbers()) {
-            buyer.expectResponse("35=2|7=5|16=5", "34=5|150=F");
+            buyer.expectResponse("35=2|7=6|16=6", "34=6|150=F");
             if (isGatewayKilled) {
                 restartGateway();
             }
@@ -103,7 +103,7 @@ class AuditAfterResetTest {
 
         for (CommandRun audit : List.of(runAudit(), runAudit(closeDay()))) {
             List<String> seqNums = listFillSeqNums(audit.output().lines().toList());
-            assertThat(seqNums).startsWith("5");
+            assertThat(seqNums).startsWith("6");
             // The reset repeats the unconfirmed fill, which is a doubt only if the crash has lost the record of its
             // delivery.
             boolean isInDoubt =
@@ -131,12 +131,12 @@ class AuditAfterResetTest {
 
     @Test
     void namesSeqNumThatWasUnsentAtTheSeal() {
-        assertThat(runAudit(closeDay()).assertExitCode(1)).contains("may not have got 34=5 under");
+        assertThat(runAudit(closeDay()).assertExitCode(1)).contains("may not have got 34=6 under");
     }
 
     private FixClient logOnWithOldNumbers() {
         FixClient buyer = new FixClient(session);
-        buyer.setNextSeqNum(7);
+        buyer.setNextSeqNum(9);
         buyer.logOn(cluster.getFixAddress(0));
         return buyer;
     }

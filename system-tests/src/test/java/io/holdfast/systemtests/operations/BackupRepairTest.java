@@ -39,7 +39,7 @@ class BackupRepairTest {
                 // These keep later appends from rewriting the block of that report.
                 broker.expectResponses(
                         100, index -> Orders.formatBuy("A" + index, symbol, 1, "1") + Orders.GOOD_TILL_CANCEL, "150=0");
-                broker.logOut();
+                broker.logOutWithConfirmation(cluster.getFixAddress(0));
                 cluster.waitUntilLoggedOut(broker.getSession());
             }
             runCommand(cluster, "close-day").assertExitCode(0);

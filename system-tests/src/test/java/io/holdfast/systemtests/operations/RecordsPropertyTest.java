@@ -131,6 +131,9 @@ class RecordsPropertyTest {
     }
 
     private void resetSession() {
+        // With over 256 unconfirmed MsgSeqNums, a TestRequest precedes the Logout, so the reset repeats nothing.
+        IntStream.range(0, 256).forEach(index -> broker.sendMessage("35=1|112=" + index));
+        receiveAnswers();
         broker.sendMessage("35=5");
         receiveUntil("35=5");
         cluster.waitUntilLoggedOut(session);
