@@ -6,8 +6,8 @@
 
 **Cause.** The budget reserves one trade for each resting order, and restricts a firm only between requests.
 
-**Fix.** `RefillCredits`, from cluster version 6. See [the decision](../decisions/refill-credits.md).
+**Fix.** `RefillCredits` and `IcebergRounds`, from cluster version 6. See [the decision](../decisions/refill-credits.md).
 
-**Test.** `IcebergTest.firmsCreditBoundsTheTradesOfASweep`, with one large order and with many small ones.
+**Test.** `IcebergTest.sweepBeyondTheCreditJoinsTheRoundsOfEachIceberg` and `overdraftRefusesOnlyTheFirmsOrdersThatCouldPassARefill`.
 
-**Cost.** For a firm beyond 10,000 refills a second, an iceberg's hidden part trades ahead of the later orders at its price. The load generator's checker does not know that rule.
+**Cost.** One more read for each new order or replace. A firm that stays far beyond 10,000 refills a second has orders refused. The load generator's checker takes a joined fill for an error.

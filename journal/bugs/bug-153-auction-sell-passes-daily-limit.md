@@ -4,11 +4,14 @@
 
 **Symptom.** A sell counted at its own price, and was filled at a higher one.
 
-**Cause.** The uncross applied only the session's limit.
+**Cause.** The uncross applied only the session's limit. Between the entries of an uncross of over 32,000 trades, the firm's orders in other instruments
+also saw its unfilled sells at their own price.
 
-**Fix.** From cluster version 6, `AuctionLimits` gives each sell the highest price at which it and the firm's earlier sells fit. The search of bug 147 excludes it above that.
+**Fix.** From cluster version 6, the search of bug 147 excludes a sell that does not fit beside the firm's earlier ones; bug 248 corrected that rule.
+An uncross that pauses reserves each allocated trade's notional above the order's own price, until the trade executes.
 
-**Test.** `AuctionLimitsTest.sellsOfOneFirmShareItsDailyLimitAtTheAuctionPrice`, and the model comparison of version 6.
+**Rejected.** Completing the uncross before any order of a firm with a limit: in a busy open, that is the single long entry again.
 
-**Cost.** The rule is cautious: it counts the whole open quantity of a sell, and that of earlier sells which are themselves cancelled.
-Between the entries of an uncross of over 32,000 trades, the firm's orders in other instruments still see its unfilled sells at their own price.
+**Test.** `AuctionLimitsTest.sellsOfOneFirmShareItsDailyLimitAtTheAuctionPrice`, `UncrossAllocationTest.dailyLimitCountsAllocatedSellsAtTheAuctionPrice`, and the model comparison of version 6.
+
+**Cost.** The rule is cautious: it counts the whole open quantity of a sell. A firm with a limit reads one more record for each order, and a paused uncross writes it twice for each trade.

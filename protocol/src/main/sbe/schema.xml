@@ -137,6 +137,7 @@
       <validValue name="EXPIRE_DATE_PASSED" sinceVersion="5">64</validValue>
       <validValue name="VOLATILITY_AUCTION" sinceVersion="5">62</validValue>
       <validValue name="FILLED_BY_UNCROSS" sinceVersion="6" description="A running uncross fills the whole order, and the fills follow">65</validValue>
+      <validValue name="REFILL_LIMIT" sinceVersion="6" description="The firm's orders have traded through too many refills of icebergs">66</validValue>
       <validValue name="ORDER_NOT_IDENTIFIED" sinceVersion="5" description="A drop copy's status request fits several orders, or its IDs disagree">39</validValue>
       <validValue name="QUARANTINED" sinceVersion="5">80</validValue>
     </enum>

@@ -1,25 +1,50 @@
 package io.holdfast.engine.matching;
 
 import io.holdfast.protocol.sbe.Reason;
-import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the orders of one auction that a notional limit excludes above some price. It changes no state. */
+/**
+ * Collects the orders of one auction that have a notional limit, and excludes those that do not fit at a price: first by their
+ * sessions' limits, and then, in priority, by what remains of their firms' daily limits. It changes no state.
+ */
 final class AuctionLimits {
-    /** An order that must not trade above {@code maxPrice}. {@code price} is 0 for a market order, and {@code index} counts from 0. */
-    record LimitedOrder(int index, int order, boolean isBuy, long price, int quantity, long maxPrice, Reason reason) {}
+    /**
+     * An order whose session's limit forbids a trade above {@code maxPrice}. {@code price} is 0 for a market order, {@code index} counts
+     * from 0, and {@code firm} is null without a daily limit.
+     */
+    record LimitedOrder(
+            int index,
+            int order,
+            boolean isBuy,
+            long price,
+            int quantity,
+            long maxPrice,
+            @Nullable FirmAuctionOrders firm) {}
 
-    /** The {@code quantity} of a firm's orders so far, and the {@code notional} that its daily limit allows them together. */
-    private record FirmTotal(long quantity, BigInteger notional) {}
-
-    private static final BigInteger MAX_PRICE = BigInteger.valueOf(Long.MAX_VALUE);
+    record ExcludedOrder(int order, Reason reason) {}
 
     private final MatchingState state;
-    private final Int2ObjectHashMap<FirmTotal> totalsByFirm = new Int2ObjectHashMap<>();
     private final List<LimitedOrder> limitedOrders = new ArrayList<>();
-    private long lowestMaxPrice = Long.MAX_VALUE;
+    private final Int2ObjectHashMap<FirmAuctionOrders> firmsById = new Int2ObjectHashMap<>();
+
+    // Of the first countedOrderCount orders, which some price has reached.
+    private final PriorityQueue<LimitedOrder> ordersByMaxPrice =
+            new PriorityQueue<>(Comparator.comparingLong(LimitedOrder::maxPrice));
+    private final NavigableSet<FirmAuctionOrders> firmsByMaxPrice =
+            new TreeSet<>(FirmAuctionOrders.compareByMaxPrice());
+    private int countedOrderCount;
+
+    private final BitSet excludedIndexes = new BitSet();
+    private final BitSet firmExcludedIndexes = new BitSet();
 
     AuctionLimits(MatchingState state) {
         this.state = state;
@@ -31,41 +56,74 @@ final class AuctionLimits {
         if (isBuy && price != 0) {
             return;
         }
-        long maxSessionPrice = state.policies.computeMaxPrice(sessionId, state.orders.getQuantity(order));
-        long maxFirmPrice =
-                state.firms.hasExecutedLimit(sessionId) ? addToFirm(sessionId, price, quantity) : Long.MAX_VALUE;
-        // Below its own price a sell order does not trade, so it stays.
-        long maxPrice = Math.max(price - 1, Math.min(maxSessionPrice, maxFirmPrice));
-        if (maxPrice != Long.MAX_VALUE) {
-            Reason reason = maxFirmPrice < maxSessionPrice ? Reason.FIRM_EXECUTED_LIMIT : Reason.NOTIONAL_LIMIT;
-            limitedOrders.add(new LimitedOrder(limitedOrders.size(), order, isBuy, price, quantity, maxPrice, reason));
-            lowestMaxPrice = Math.min(lowestMaxPrice, maxPrice);
+        long maxPrice = state.policies.computeMaxPrice(sessionId, state.orders.getQuantity(order));
+        FirmAuctionOrders firm =
+                state.firms.hasExecutedLimit(sessionId) ? findOrCreateFirm(state.policies.getFirmId(sessionId)) : null;
+        if (maxPrice != Long.MAX_VALUE || firm != null) {
+            limitedOrders.add(new LimitedOrder(limitedOrders.size(), order, isBuy, price, quantity, maxPrice, firm));
         }
+    }
+
+    /** Tells whether {@link #countNextOrder} must precede {@link #excludesOrderAt}. A {@code price} of 0 means no trade. */
+    boolean hasUncountedOrderAt(long price) {
+        return countedOrderCount < limitedOrders.size()
+                && price != 0
+                && limitedOrders.get(countedOrderCount).price() <= price;
+    }
+
+    void countNextOrder() {
+        LimitedOrder order = limitedOrders.get(countedOrderCount++);
+        if (order.maxPrice() != Long.MAX_VALUE) {
+            ordersByMaxPrice.add(order);
+        }
+        updateFirm(order.firm(), firm -> firm.addOrder(order));
     }
 
     boolean excludesOrderAt(long price) {
-        return price > lowestMaxPrice;
+        return exceedsSessionLimit(price)
+                || (!firmsByMaxPrice.isEmpty() && firmsByMaxPrice.first().getMaxPrice() < price);
     }
 
-    List<LimitedOrder> getLimitedOrders() {
-        return limitedOrders;
-    }
-
-    /** Returns the highest price at which the order and the firm's earlier ones stay within the daily limit. */
-    private long addToFirm(int sessionId, long price, int quantity) {
-        int firmId = state.policies.getFirmId(sessionId);
-        FirmTotal previous = totalsByFirm.get(firmId);
-        if (previous == null) {
-            previous = new FirmTotal(0, state.firms.computeFreeNotional(firmId));
+    /** Requires {@link #excludesOrderAt}. Returns null if the next order is excluded already. */
+    @Nullable
+    LimitedOrder excludeNextOrder(long price) {
+        boolean isSessionLimit = exceedsSessionLimit(price);
+        LimitedOrder order = isSessionLimit
+                ? ordersByMaxPrice.remove()
+                : firmsByMaxPrice.first().findFirstExcessiveOrder(price);
+        if (excludedIndexes.get(order.index())) {
+            return null;
         }
-        // The open notional already counts the order at its own price.
-        FirmTotal total = new FirmTotal(
-                previous.quantity + quantity,
-                previous.notional.add(BigInteger.valueOf(price).multiply(BigInteger.valueOf(quantity))));
-        totalsByFirm.put(firmId, total);
-        return total.notional
-                .divide(BigInteger.valueOf(total.quantity))
-                .min(MAX_PRICE)
-                .longValueExact();
+        excludedIndexes.set(order.index());
+        firmExcludedIndexes.set(order.index(), !isSessionLimit);
+        updateFirm(order.firm(), firm -> firm.removeOrder(order));
+        return order;
+    }
+
+    /** Returns the excluded orders in the order of the input. */
+    List<ExcludedOrder> listExcludedOrders() {
+        return excludedIndexes.stream()
+                .mapToObj(index -> new ExcludedOrder(
+                        limitedOrders.get(index).order(),
+                        firmExcludedIndexes.get(index) ? Reason.FIRM_EXECUTED_LIMIT : Reason.NOTIONAL_LIMIT))
+                .toList();
+    }
+
+    private boolean exceedsSessionLimit(long price) {
+        return !ordersByMaxPrice.isEmpty() && ordersByMaxPrice.element().maxPrice() < price;
+    }
+
+    private FirmAuctionOrders findOrCreateFirm(int firmId) {
+        return firmsById.computeIfAbsent(
+                firmId, _ -> new FirmAuctionOrders(firmId, state.firms.computeFreeNotional(firmId)));
+    }
+
+    /** {@code change} may alter the firm's sort key. */
+    private void updateFirm(@Nullable FirmAuctionOrders firm, Consumer<FirmAuctionOrders> change) {
+        if (firm != null) {
+            firmsByMaxPrice.remove(firm);
+            change.accept(firm);
+            firmsByMaxPrice.add(firm);
+        }
     }
 }

@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.AuctionLimits.LimitedOrder;
+import io.holdfast.engine.matching.AuctionLimits.ExcludedOrder;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import java.util.List;
@@ -20,6 +20,8 @@ final class AuctionPricer {
     private final PriceSelector selector = new PriceSelector();
 
     private AuctionLimits limits;
+
+    private boolean hasFirstPrice;
 
     /** The first price has excluded an order, after which any level may matter. */
     private boolean readsAllLevels;
@@ -41,6 +43,7 @@ final class AuctionPricer {
     void startSearch(Instrument instrument) {
         instrumentIndex = instrument.index();
         maxUnlimitedPrice = Long.MAX_VALUE;
+        hasFirstPrice = false;
         readsAllLevels = false;
         limitedSearch = null;
         startWalks(instrument);
@@ -60,13 +63,19 @@ final class AuctionPricer {
         }
         if (readsAllLevels) {
             limitedSearch = new LimitedPriceSearch(
-                    bids.toSide(),
-                    asks.toSide(),
-                    limits.getLimitedOrders(),
-                    state.bands.getReferencePrice(instrumentIndex));
+                    bids.toSide(), asks.toSide(), limits, state.bands.getReferencePrice(instrumentIndex));
             return false;
         }
-        selectPrice();
+        if (!hasFirstPrice) {
+            selectPrice();
+            hasFirstPrice = true;
+        }
+        while (limits.hasUncountedOrderAt(price)) {
+            if (remainingVisitCount-- <= 0) {
+                return false;
+            }
+            limits.countNextOrder();
+        }
         readsAllLevels = limits.excludesOrderAt(price);
         if (readsAllLevels) {
             startWalks(state.instruments.getInstrument(instrumentIndex));
@@ -75,8 +84,8 @@ final class AuctionPricer {
     }
 
     /** Returns the orders that the price and the volume omit for a notional limit: the market buys, and then the sells, in priority. */
-    List<LimitedOrder> listExcludedOrders() {
-        return limitedSearch == null ? List.of() : limitedSearch.listExcludedOrders();
+    List<ExcludedOrder> listExcludedOrders() {
+        return limits.listExcludedOrders();
     }
 
     /** Returns 0 if nothing would trade. */

@@ -125,7 +125,8 @@ public final class AuctionSchedule {
             }
             boolean isClosing = state.auctionTable.getKind(index) == AuctionKind.CLOSING;
             boolean isScheduled = endNs == scheduledEndNs;
-            if (endNs == Math.min(previousOpenNs, UNSCHEDULED_OPEN_NS)) {
+            if (endNs == Math.min(previousOpenNs, UNSCHEDULED_OPEN_NS)
+                    || (isScheduled && !isClosing && window == null)) {
                 endNs = AuctionTimes.IMMEDIATELY;
             } else if (isClosing && !isScheduled && isOpen && endNs == previousCloseNs) {
                 endNs = AuctionTimes.NEVER;

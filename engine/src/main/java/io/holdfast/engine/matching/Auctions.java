@@ -197,6 +197,7 @@ public final class Auctions {
         if (state.allocation.isActive()) {
             startNextUncross(timestampNs);
             uncrosser.endTrading();
+            state.firms.clearReservedNotionals();
             table.setPrice(currentIndex, 0);
             currentIndex = 0;
         }

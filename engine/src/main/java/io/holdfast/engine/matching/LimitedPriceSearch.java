@@ -2,10 +2,6 @@ package io.holdfast.engine.matching;
 
 import io.holdfast.engine.matching.AuctionLimits.LimitedOrder;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -18,12 +14,9 @@ final class LimitedPriceSearch {
 
     private final Side bids;
     private final Side asks;
-    private final List<LimitedOrder> limitedOrders;
+    private final AuctionLimits limits;
     private final long referencePrice;
     private final PriceSelector selector = new PriceSelector();
-    private final PriorityQueue<LimitedOrder> remainingOrders =
-            new PriorityQueue<>(Comparator.comparingLong(LimitedOrder::maxPrice));
-    private final BitSet excludedIndexes = new BitSet();
 
     // The levels of both sides in ascending order, from index 1. Those with a quantity are linked, and 0 ends the list.
     private final long[] prices;
@@ -36,7 +29,6 @@ final class LimitedPriceSearch {
     // The progress of reading the input.
     private int bidIndex;
     private int askIndex;
-    private int queuedCount;
 
     // A level, or 0 for a price below all, and the quantities that could trade at it.
     private int cursor;
@@ -48,10 +40,10 @@ final class LimitedPriceSearch {
 
     private boolean isPriceCurrent;
 
-    LimitedPriceSearch(Side bids, Side asks, List<LimitedOrder> limitedOrders, long referencePrice) {
+    LimitedPriceSearch(Side bids, Side asks, AuctionLimits limits, long referencePrice) {
         this.bids = bids;
         this.asks = asks;
-        this.limitedOrders = limitedOrders;
+        this.limits = limits;
         this.referencePrice = referencePrice;
         int capacity = bids.prices.size() + asks.prices.size() + 1;
         prices = new long[capacity];
@@ -69,10 +61,10 @@ final class LimitedPriceSearch {
         for (int visitCount = 0; visitCount < maxVisitCount; visitCount++) {
             if (bidIndex >= 0 || askIndex < asks.prices.size()) {
                 addNextLevel();
-            } else if (queuedCount < limitedOrders.size()) {
-                remainingOrders.add(limitedOrders.get(queuedCount++));
-            } else if (!remainingOrders.isEmpty() && remainingOrders.element().maxPrice() < price) {
-                excludeOrder(remainingOrders.remove());
+            } else if (limits.hasUncountedOrderAt(price)) {
+                limits.countNextOrder();
+            } else if (limits.excludesOrderAt(price)) {
+                excludeNextOrder();
             } else if (isPriceCurrent) {
                 return true;
             } else {
@@ -88,11 +80,6 @@ final class LimitedPriceSearch {
 
     long getVolume() {
         return selector.getVolume();
-    }
-
-    /** Returns the excluded orders in the order of the input. */
-    List<LimitedOrder> listExcludedOrders() {
-        return excludedIndexes.stream().mapToObj(limitedOrders::get).toList();
     }
 
     private void addNextLevel() {
@@ -112,8 +99,11 @@ final class LimitedPriceSearch {
         nextLevels[level - 1] = level;
     }
 
-    private void excludeOrder(LimitedOrder order) {
-        excludedIndexes.set(order.index());
+    private void excludeNextOrder() {
+        LimitedOrder order = limits.excludeNextOrder(price);
+        if (order == null) {
+            return;
+        }
         isPriceCurrent = false;
         if (order.isBuy()) {
             demand -= order.quantity();

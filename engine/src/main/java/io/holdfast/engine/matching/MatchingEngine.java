@@ -113,7 +113,7 @@ public final class MatchingEngine {
         OrderCloser closer = new OrderCloser(state, reports);
         sweeps = new SweepScheduler(memory, state, closer, reports, quantum);
         matcher = new OrderMatcher(
-                memory, state, closer, sweeps, reports, limits.maxCountedMakers(), this::startVolatilityAuction);
+                state, closer, sweeps, reports, limits.maxCountedMakers(), this::startVolatilityAuction);
         RequestValidator validator = new RequestValidator(state, quota);
         statusPublisher = new StatusPublisher(memory, state, validator, sweeps, reports);
         ClOrdIdResolver resolver = state.createResolver(closer::applyBarriers);

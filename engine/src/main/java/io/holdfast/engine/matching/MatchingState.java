@@ -57,6 +57,7 @@ final class MatchingState {
     final AuctionTable auctionTable;
     final AuctionOnlyOrders auctionOnlyOrders;
     final UncrossAllocation allocation;
+    final RefillCredits refillCredits;
     final StatusSubscriptions subscriptions;
     final Instruments instruments;
     final Orders orders;
@@ -121,6 +122,7 @@ final class MatchingState {
         depthIndex = new DepthIndex(memory.getCacheMemory(), orders, instruments, policies::getFirmId, barriers, rules);
         books = new OrderBooks(orders, levels, instruments, barriers, depthIndex, minDeepOrderCount);
         allocation = new UncrossAllocation(memory, orders, books);
+        refillCredits = new RefillCredits(memory, this);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue, bookEvents);
         ClOrdIdMover mover =

@@ -9,6 +9,7 @@ import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.report.ReportWriter;
+import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.RequestType;
 import java.util.Objects;
@@ -67,6 +68,9 @@ final class OrderCommands {
         if (terms != null) {
             reason = termsValidator.validateNewOrder(request, terms, Objects.requireNonNull(instrument));
         }
+        if (reason == Reason.NONE && !request.isAuctionOnly()) {
+            reason = validateRefills(request, request.quantity);
+        }
         if (reason != Reason.NONE || instrument == null) {
             rejectNewOrder(request, reason);
         } else {
@@ -91,6 +95,11 @@ final class OrderCommands {
             reason = termsValidator.validateReplace(request, order, Objects.requireNonNull(request.instrument));
             // The order keeps its own.
             request.attributes.removeTerms();
+        }
+        if (reason == Reason.NONE
+                && request.type == RequestType.REPLACE
+                && orders.getOnlyAuction(order) == AuctionKind.NONE) {
+            reason = validateRefills(request, request.quantity - orders.getFilledQuantity(order));
         }
         if (reason != Reason.NONE && state.rules.hasUnstoredAnswer(request)) {
             refuseUpdate(request, order, reason);
@@ -117,6 +126,11 @@ final class OrderCommands {
         } else {
             replaceOrder(request, order);
         }
+    }
+
+    private Reason validateRefills(Request request, long leavesQuantity) {
+        return state.refillCredits.validateTaker(
+                request, Objects.requireNonNull(request.instrument), leavesQuantity, reports.getTimestamp());
     }
 
     void handleMassCancel(Request request) {

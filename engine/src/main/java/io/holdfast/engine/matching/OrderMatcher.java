@@ -5,7 +5,6 @@ import io.holdfast.engine.matching.order.FixCodes;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.report.ReportWriter;
-import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.protocol.TradeFields;
 import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.Reason;
@@ -40,7 +39,7 @@ final class OrderMatcher {
     private final DepthExtender extender;
     private final FillOrKillCheck fillOrKillCheck;
     private final Icebergs icebergs;
-    private final RefillCredits refillCredits;
+    private final IcebergRounds rounds;
     private final OrderCloser closer;
     private final SweepScheduler sweeps;
     private final ReportWriter reports;
@@ -64,7 +63,6 @@ final class OrderMatcher {
 
     /** A fill-or-kill order counts up to {@code maxCountedMakers} live makers before it uses the index. */
     OrderMatcher(
-            StateMemory memory,
             MatchingState state,
             OrderCloser closer,
             SweepScheduler sweeps,
@@ -80,7 +78,7 @@ final class OrderMatcher {
         this.extender = new DepthExtender(state, taker);
         this.fillOrKillCheck = new FillOrKillCheck(state, taker, extender);
         this.icebergs = new Icebergs(state);
-        this.refillCredits = new RefillCredits(memory, state.rules);
+        this.rounds = new IcebergRounds(orders);
         this.closer = closer;
         this.sweeps = sweeps;
         this.reports = reports;
@@ -106,6 +104,7 @@ final class OrderMatcher {
             return;
         }
         taker.setOrder(sessionId, order, instrument);
+        rounds.clearOrders();
         taker.checksNotionalAtFills = taker.isMarketOrder || state.rules.isVersion4Active();
         taker.maxFirmPrice = state.firms.computeMaxPrice(sessionId, order);
         if (!taker.hasBand) {
@@ -307,11 +306,7 @@ final class OrderMatcher {
     }
 
     private void executeTrade(int makerSessionId, int maker) {
-        int maxQuantity = Math.min(orders.getLeavesQuantity(taker.order), orders.getLeavesQuantity(maker));
-        int visibleQuantity = orders.getVisibleQuantity(maker);
-        boolean takesHiddenQuantity =
-                maxQuantity > visibleQuantity && !refillCredits.tryChargeRefill(taker.firmId, reports.getTimestamp());
-        int quantity = takesHiddenQuantity ? maxQuantity : Math.min(maxQuantity, visibleQuantity);
+        int quantity = rounds.allocateQuantity(maker, orders.getLeavesQuantity(taker.order));
         long price = orders.getPrice(maker);
         long tradeId = state.counters.allocateTradeId();
         if (state.rules.storesEveryTradePrice()) {
@@ -320,7 +315,7 @@ final class OrderMatcher {
             state.bands.setReferencePrice(orders.getInstrumentIndex(maker), price);
         }
         state.depthIndex.onQuantityLowered(maker, orders.getLeavesQuantity(maker) - quantity);
-        if (takesHiddenQuantity) {
+        if (quantity > orders.getVisibleQuantity(maker)) {
             icebergs.publishHiddenFill(maker, tradeId, price, quantity);
         } else {
             state.bookEvents.onOrderExecuted(maker, tradeId, price, quantity);
@@ -330,6 +325,8 @@ final class OrderMatcher {
         icebergs.refillOrder(makerSessionId, maker);
         if (!orders.isOpen(taker.order)) {
             taker.order = 0;
+        } else if (orders.isOpen(maker) && !state.refillCredits.chargeRefill(taker.firmId, reports.getTimestamp())) {
+            rounds.addRefilledOrder(maker);
         }
     }
 

@@ -1,6 +1,6 @@
 package io.holdfast.engine.matching;
 
-import io.holdfast.engine.matching.AuctionLimits.LimitedOrder;
+import io.holdfast.engine.matching.AuctionLimits.ExcludedOrder;
 import io.holdfast.engine.matching.book.AuctionOnlyOrders;
 import io.holdfast.engine.matching.book.OrderBooks;
 import io.holdfast.engine.matching.order.Instrument;
@@ -51,7 +51,7 @@ final class Uncrosser {
     private int nextLimitedOrder;
     private boolean hasCancelledOrder;
 
-    private Iterator<LimitedOrder> excludedOrders = Collections.emptyIterator();
+    private Iterator<ExcludedOrder> excludedOrders = Collections.emptyIterator();
 
     private final AllocationCursor buyCursor = new AllocationCursor(/* isBuy= */ true);
     private final AllocationCursor sellCursor = new AllocationCursor(/* isBuy= */ false);
@@ -141,7 +141,7 @@ final class Uncrosser {
     }
 
     private void excludeNextOrder() {
-        LimitedOrder excluded = excludedOrders.next();
+        ExcludedOrder excluded = excludedOrders.next();
         closer.cancelOrder(orders.getSessionId(excluded.order()), excluded.order(), excluded.reason());
         if (!excludedOrders.hasNext()) {
             applyPrice();
@@ -206,6 +206,9 @@ final class Uncrosser {
         if (state.allocation.isActive()
                 || (closer.applyBarriers(buyerId, buyOrder) && closer.applyBarriers(sellerId, sellOrder))) {
             int quantity = Math.min(orders.getLeavesQuantity(buyOrder), orders.getLeavesQuantity(sellOrder));
+            if (state.allocation.isActive()) {
+                reserveNotional(buyOrder, sellOrder, -quantity);
+            }
             long tradeId = state.counters.allocateTradeId();
             matcher.recordLastTrade(instrumentIndex, tradeId, price);
             icebergs.publishAuctionTrade(buyOrder, sellOrder, tradeId, price, quantity);
@@ -237,9 +240,18 @@ final class Uncrosser {
             }
         } else if (!buyCursor.tryRemoveCancelledOrders() && !sellCursor.tryRemoveCancelledOrders()) {
             int quantity = Math.min(buyCursor.leavesQuantity, sellCursor.leavesQuantity);
+            reserveNotional(buyCursor.order, sellCursor.order, quantity);
             buyCursor.takeQuantity(quantity);
             sellCursor.takeQuantity(quantity);
         }
+    }
+
+    /** A firm's open notional has an order at its own price. Its daily limit also counts the rest of an allocated trade. */
+    private void reserveNotional(int buyOrder, int sellOrder, int quantity) {
+        if (orders.getPrice(buyOrder) == 0) {
+            state.firms.addReservedNotional(orders.getSessionId(buyOrder), quantity, price);
+        }
+        state.firms.addReservedNotional(orders.getSessionId(sellOrder), quantity, price - orders.getPrice(sellOrder));
     }
 
     /** An iceberg keeps its position while it trades, so only the first order can lack its visible part. */

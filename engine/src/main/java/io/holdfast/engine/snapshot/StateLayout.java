@@ -103,7 +103,7 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.tickTables");
         addRegions(new Region(1, ClusterVersion.V6), """
                 archive.trade-dates matching.calendar.deferredClose matching.uncrossAllocation
-                matching.refillCredits matching.refillCredits.chargeTimes
+                matching.refillCredits matching.refillCredits.chargeTimes matching.firms.reserves
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");
         addRegions(

@@ -9,7 +9,7 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.testsupport.KnownIssue;
+import io.holdfast.protocol.sbe.SelfTradePolicy;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -89,11 +89,62 @@ class AuctionLimitsTest {
                 createSell(2, "sell", 100, 9 * UNIT),
                 createBuy(1, "buy", 1000, 50 * UNIT));
 
-        List<String> reports =
-                fixture.uncrossBook().stream().map(TestReport::formatSummary).toList();
+        assertReports(
+                fixture.uncrossBook(),
+                "excluded 4/4 NOTIONAL_LIMIT",
+                "buy F/1 100@" + 50 * UNIT,
+                "sell F/2 100@" + 50 * UNIT);
+    }
 
-        KnownIssue.expectFailure(
-                "sell 4/4 FIRM_EXECUTED_LIMIT", () -> assertThat(reports).contains("sell F/2 100@" + 50 * UNIT));
+    /** The last sell needs the open notional that the first one's cancel frees. */
+    @Test
+    void sellThatFitsTradesBehindOneThatDoesNot() {
+        fixture.defineFirm(0, 0, 1000);
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        fixture.submitRequests(
+                createSell(0, "large", 200, UNIT),
+                createSell(0, "fitting", 100, 2 * UNIT),
+                createBuy(1, "buy", 1000, 10 * UNIT));
+
+        assertReports(
+                fixture.uncrossBook(),
+                "large 4/4 FIRM_EXECUTED_LIMIT",
+                "buy F/1 100@" + 10 * UNIT,
+                "fitting F/2 100@" + 10 * UNIT);
+    }
+
+    /** The first firm has two selling sessions, and the buyer's firm sells nothing. */
+    @Property(seed = "248", tries = 500, shrinking = ShrinkingMode.OFF)
+    void agreesWithTheModelUnderBothKindsOfLimit(@ForAll long seed) {
+        Random random = new Random(seed);
+        ModelComparison comparison = new ModelComparison(1, random);
+        comparison.activateVersion6();
+        for (int sessionId = 0; sessionId < 4; sessionId++) {
+            comparison.defineSession(
+                    sessionId,
+                    new TestPolicy(
+                            sessionId == 3 ? 3 : sessionId / 2,
+                            true,
+                            false,
+                            false,
+                            SelfTradePolicy.ALLOW,
+                            0,
+                            0,
+                            sessionId == 3 ? 0 : random.nextInt(2) * 30));
+        }
+        comparison.defineControls(10 * UNIT, 0, random.nextInt(50, 400));
+        comparison.toggleAuction();
+        for (int index = 0; index < 60; index++) {
+            comparison.applyRequest(
+                    random.nextInt(3) == 0
+                            ? createBuy(3, "b" + index, random.nextInt(1, 9), random.nextInt(5, 20) * UNIT)
+                            : createSell(
+                                    random.nextInt(3), "s" + index, random.nextInt(1, 5), random.nextInt(1, 9) * UNIT));
+        }
+
+        while (comparison.isInAuction()) {
+            comparison.toggleAuction();
+        }
     }
 
     /** Many limits and few prices give several rounds, ties and levels that become empty. */

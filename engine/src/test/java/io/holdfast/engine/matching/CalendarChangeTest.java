@@ -11,7 +11,6 @@ import io.holdfast.protocol.sbe.AuctionKind;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import io.holdfast.protocol.sbe.RequestType;
 import io.holdfast.protocol.sbe.TimeInForce;
-import io.holdfast.testsupport.KnownIssue;
 import java.time.DayOfWeek;
 import java.util.List;
 import java.util.Random;
@@ -47,11 +46,7 @@ class CalendarChangeTest {
         enterCrossingOrdersAt(15, TimeInForce.DAY);
         fixture.defineCalendar(createCalendar(10, 100, 3));
 
-        KnownIssue.expectFailure(
-                "the second of the uncross",
-                () -> assertThat(findTradeSecond(16))
-                        .as("the second of the uncross")
-                        .isEqualTo(16));
+        assertThat(findTradeSecond(16)).isEqualTo(16);
     }
 
     @Test

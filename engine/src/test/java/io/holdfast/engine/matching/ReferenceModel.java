@@ -268,20 +268,27 @@ final class ReferenceModel {
                             .map(Order::toInterest)
                             .toList(),
                     getReferencePrice(symbol));
+            for (Order order : price == 0 ? List.<Order>of() : candidates) {
+                if (order.toInterest().allowsPrice(price) && exceedsNotional(getPolicy(order), price, order.quantity)) {
+                    reasons.putIfAbsent(order, Reason.NOTIONAL_LIMIT);
+                }
+            }
             Map<Integer, BigInteger> excessByFirm = new HashMap<>();
             for (Order order : price == 0 ? List.<Order>of() : candidates) {
-                if (!order.toInterest().allowsPrice(price)) {
+                if (!order.toInterest().allowsPrice(price) || reasons.containsKey(order)) {
                     continue;
                 }
-                BigInteger excess = excessByFirm.merge(
-                        getFirmId(order),
-                        multiplyExactly(price - order.price, order.getLeavesQuantity()),
-                        BigInteger::add);
-                if (exceedsNotional(getPolicy(order), price, order.quantity)) {
-                    reasons.put(order, Reason.NOTIONAL_LIMIT);
-                } else if (controls.maxExecutedNotional != 0
-                        && excess.compareTo(getFreeNotional(getFirmId(order)).max(BigInteger.ZERO)) > 0) {
+                BigInteger excess = excessByFirm
+                        .getOrDefault(getFirmId(order), BigInteger.ZERO)
+                        .add(multiplyExactly(price - order.price, order.getLeavesQuantity()));
+                BigInteger freeNotional = reasons.keySet().stream()
+                        .filter(excluded -> getFirmId(excluded) == getFirmId(order))
+                        .map(excluded -> multiplyExactly(excluded.price, excluded.getLeavesQuantity()))
+                        .reduce(getFreeNotional(getFirmId(order)).max(BigInteger.ZERO), BigInteger::add);
+                if (controls.maxExecutedNotional != 0 && excess.compareTo(freeNotional) > 0) {
                     reasons.put(order, Reason.FIRM_EXECUTED_LIMIT);
+                } else {
+                    excessByFirm.put(getFirmId(order), excess);
                 }
             }
         } while (reasons.size() > excludedCount);

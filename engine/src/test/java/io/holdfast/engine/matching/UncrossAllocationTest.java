@@ -8,6 +8,7 @@ import static io.holdfast.engine.matching.TestRequest.createReplace;
 import static io.holdfast.engine.matching.TestRequest.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.InstrumentPhase;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With a quantum of 1, an entry ends after 128 visits. */
 class UncrossAllocationTest {
@@ -79,6 +82,37 @@ class UncrossAllocationTest {
         fixture.engine.getAuctions().abandonPausedUncross(fixture.timestampNs);
 
         assertReports(fixture.submitRequests(createCancel(0, "c", "s999").withSide('2')), "c 4/4");
+    }
+
+    /** The firm's 1,000 sells at 1 trade at 10, which leaves 500 of its daily limit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dailyLimitCountsAllocatedSellsAtTheAuctionPrice(boolean isAbandoned) {
+        long unit = Messages.PRICE_SCALE;
+        fixture.defineFirm(0, 0, 10_500);
+        fixture.setPhase(InstrumentPhase.AUCTION);
+        IntStream.range(0, 1000).forEach(index -> fixture.submitRequests(createSell(0, "s" + index, 1, unit)));
+        fixture.submitRequests(createBuy(1, "buy", 1001, 10 * unit));
+        fixture.setPhase(InstrumentPhase.CONTINUOUS);
+        assertThat(fixture.applyUncross()).hasSizeBetween(2, 1000);
+        fixture.restoreFromSnapshot();
+
+        assertReports(
+                fixture.submitRequests(
+                        createBuy(0, "above", 10, 51 * unit).withSymbol("BBB"),
+                        createBuy(0, "within", 10, 40 * unit).withSymbol("BBB")),
+                "above 8/8 FIRM_EXECUTED_LIMIT",
+                "within 0/0");
+        if (isAbandoned) {
+            fixture.engine.getAuctions().abandonPausedUncross(fixture.timestampNs);
+        }
+        assertThat(fixture.applyDueUncrosses()).allMatch(report -> report.execType() == 'F');
+        assertReports(
+                fixture.submitRequests(
+                        createBuy(0, "excess", 10, 11 * unit).withSymbol("BBB"),
+                        createBuy(0, "rest", 10, 10 * unit).withSymbol("BBB")),
+                "excess 8/8 FIRM_EXECUTED_LIMIT",
+                "rest 0/0");
     }
 
     /** The same cancels follow an uncross of one entry, and interrupt one of many. */

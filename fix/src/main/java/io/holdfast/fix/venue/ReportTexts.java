@@ -117,6 +117,7 @@ final class ReportTexts {
             case TRADE_CANCELLED -> "Trade cancelled by the venue operator";
             case ORDER_NOT_IDENTIFIED -> "ClOrdID and OrderID do not identify one order";
             case POST_ONLY_WOULD_TRADE -> "A post-only order would trade at once";
+            case REFILL_LIMIT -> "Firm has exceeded its rate of trades against icebergs";
             case INVALID_MAX_FLOOR -> "MaxFloor(111) must be whole lots, and 0.1% of OrderQty or more";
             case ORDER_TERMS_MISMATCH -> "A replace cannot change ExecInst=6, MaxFloor or ExpireDate";
             case FIRM_SUSPENDED -> "The firm is suspended at the venue's storage limit";

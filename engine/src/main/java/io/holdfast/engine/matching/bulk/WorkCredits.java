@@ -32,6 +32,11 @@ public final class WorkCredits {
         return capacity + bucket.countTokens(timestampNs);
     }
 
+    /** Is cheaper than {@link #getCredit}, and false only for a full bucket. */
+    public boolean mayLackCredit(int sessionId, long timestampNs) {
+        return refillTimes.getValue(sessionId, 0) > timestampNs;
+    }
+
     public void chargeWork(int sessionId, long unitCount, long timestampNs) {
         loadBucket(sessionId, timestampNs);
         bucket.takeTokens(unitCount, timestampNs);

@@ -33,7 +33,16 @@ public final class Firms {
     private static final int EXECUTED_NOTIONAL_LOW = 40;
     private static final int EXECUTED_NOTIONAL_HIGH = 48;
 
+    // The fields of a record in reserves.
+    private static final int RESERVE_RECORD_SIZE = 16;
+    private static final int RESERVED_NOTIONAL_LOW = 0;
+    private static final int RESERVED_NOTIONAL_HIGH = 8;
+
     private final RecordTable records;
+
+    /** What a paused uncross will execute beyond the open notional of its orders. */
+    private final RecordTable reserves;
+
     private final SessionPolicies policies;
     private final Orders orders;
     private final SessionOrders sessionOrders;
@@ -51,6 +60,7 @@ public final class Firms {
         this.counters = counters;
         this.rules = rules;
         this.records = new RecordTable(memory, "matching.firms", RECORD_SIZE);
+        this.reserves = new RecordTable(memory, "matching.firms.reserves", RESERVE_RECORD_SIZE);
         this.policies = policies;
         this.orders = orders;
         this.sessionOrders = sessionOrders;
@@ -118,6 +128,21 @@ public final class Firms {
         }
     }
 
+    /** {@code quantity} is negative when the reserved trade executes. */
+    public void addReservedNotional(int sessionId, int quantity, long price) {
+        int firmId = policies.getFirmId(sessionId);
+        addReserve(sum.setValue(0, 0), firmId).addProduct(price, quantity);
+        reserves.putLong(firmId, RESERVED_NOTIONAL_HIGH, sum.getHigh());
+        reserves.putLong(firmId, RESERVED_NOTIONAL_LOW, sum.getLow());
+    }
+
+    public void clearReservedNotionals() {
+        for (int sessionId = 0; policies.isDefined(sessionId); sessionId++) {
+            reserves.putLong(policies.getFirmId(sessionId), RESERVED_NOTIONAL_HIGH, 0);
+            reserves.putLong(policies.getFirmId(sessionId), RESERVED_NOTIONAL_LOW, 0);
+        }
+    }
+
     /**
      * Returns the limit that the terms of a new order or replace would pass, or NONE. Terms that raise no notional pass none.
      * The open notional counts against the daily limit too, since nothing stops a resting order from trading.
@@ -142,7 +167,7 @@ public final class Firms {
                 && isSumAbove(records.getLong(firmId, MAX_OPEN_NOTIONAL))) {
             return Reason.FIRM_NOTIONAL_LIMIT;
         }
-        addDailySum(sum, firmId);
+        addReserve(addDailySum(sum, firmId), firmId);
         return isSumAbove(records.getLong(firmId, MAX_EXECUTED_NOTIONAL)) ? Reason.FIRM_EXECUTED_LIMIT : Reason.NONE;
     }
 
@@ -162,7 +187,7 @@ public final class Firms {
         }
         int firmId = policies.getFirmId(sessionId);
         int quantity = orders.getLeavesQuantity(order);
-        addDailySum(loadOpenNotional(firmId), firmId)
+        addReserve(addDailySum(loadOpenNotional(firmId), firmId), firmId)
                 .negateValue()
                 .addProduct(orders.canRest(order) ? orders.getPrice(order) : 0, quantity)
                 .addProduct(records.getLong(firmId, MAX_EXECUTED_NOTIONAL), Messages.PRICE_SCALE);
@@ -171,7 +196,7 @@ public final class Firms {
 
     /** Returns what the firm's daily limit leaves beside its executed and its open notional, and at least 0. */
     public BigInteger computeFreeNotional(int firmId) {
-        addDailySum(loadOpenNotional(firmId), firmId)
+        addReserve(addDailySum(loadOpenNotional(firmId), firmId), firmId)
                 .negateValue()
                 .addProduct(records.getLong(firmId, MAX_EXECUTED_NOTIONAL), Messages.PRICE_SCALE);
         return sum.isPositive() ? sum.toBigInteger() : BigInteger.ZERO;
@@ -213,6 +238,11 @@ public final class Firms {
                 : target.addValue(
                         records.getLong(firmId, EXECUTED_NOTIONAL_HIGH),
                         records.getLong(firmId, EXECUTED_NOTIONAL_LOW));
+    }
+
+    private Int128 addReserve(Int128 target, int firmId) {
+        return target.addValue(
+                reserves.getLong(firmId, RESERVED_NOTIONAL_HIGH), reserves.getLong(firmId, RESERVED_NOTIONAL_LOW));
     }
 
     private void addRestingOrders(int sessionId) {

@@ -99,7 +99,7 @@ public final class MatchingRules {
         return isActive(ClusterVersion.V6);
     }
 
-    /** A firm without refill credit takes an iceberg's hidden part in one trade. */
+    /** A firm without refill credit takes several slices of an iceberg in one trade, and is refused beyond an overdraft. */
     public boolean limitsRefillRate() {
         return isActive(ClusterVersion.V6);
     }
