@@ -22,8 +22,8 @@ public interface Archive {
     /** Returns the readable files of the days after {@code dayNumber}, as of {@link #findDays} and oldest first. */
     List<ArchiveFile> listFilesAfter(int dayNumber);
 
-    /** Returns those of the days as of {@link #findDays}. */
-    CloseTimes getCloseTimes();
+    /** Returns the closed days as of {@link #findDays}. */
+    DayCatalog getCatalog();
 
     ArchiveBlock readBlock(ArchiveFile file, BlockAddress address);
 

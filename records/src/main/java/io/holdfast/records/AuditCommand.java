@@ -155,7 +155,7 @@ public final class AuditCommand implements Runnable {
     private OrderSelector createArchiveSelector(Archive archive, List<ArchivedHistory> histories) {
         return createSelector(
                 joinHistories(histories),
-                () -> histories.stream().flatMapToLong(history -> history.listCloseTimesNs(archive.getCloseTimes())));
+                () -> histories.stream().flatMapToLong(history -> history.listCloseTimesNs(archive.getCatalog().closeTimes())));
     }
 
     private OrderSelector createSelector(History history, Supplier<LongStream> closeTimesNs) {

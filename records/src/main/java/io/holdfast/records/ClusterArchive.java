@@ -235,8 +235,8 @@ public final class ClusterArchive implements Archive {
     }
 
     @Override
-    public CloseTimes getCloseTimes() {
-        return lastListing.closeTimes;
+    public DayCatalog getCatalog() {
+        return lastListing.toCatalog();
     }
 
     @Override

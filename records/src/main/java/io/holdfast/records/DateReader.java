@@ -62,16 +62,21 @@ final class DateReader {
 
     /** Like {@link Archive#readDay}, except that {@code handler} learns whether a record belongs to the date. */
     boolean readItems(ItemDecoder.ItemHandler handler) {
-        ExpiryMatcher expiries = new ExpiryMatcher();
+        LateExpiries lateExpiries = new LateExpiries(archive.getCatalog(), files);
+        ExpiryMatcher expiries = new ExpiryMatcher(lateExpiries);
         boolean isComplete = readOwnFiles(expiries.wrapHandler(oldRecords.wrapHandler(handler)));
         int nextDayNumber = getLastDayNumber() + 1;
+        boolean awaitsLateExpiries = lateExpiries.mayFollowSeal(getLastDayNumber());
         for (ArchiveFile file : archive.listFilesAfter(getLastDayNumber())) {
-            if (expiries.awaitsExpiries() && file.day().dayNumber() == nextDayNumber) {
-                isComplete &= archive.readDay(file, new SessionIdentities(), expiries.selectLaterExpiries(handler));
+            if ((expiries.awaitsExpiries() || awaitsLateExpiries) && file.day().dayNumber() == nextDayNumber) {
+                isComplete &= archive.readDay(
+                        file, new SessionIdentities(), expiries.selectLaterExpiries(handler, awaitsLateExpiries));
+                awaitsLateExpiries &= lateExpiries.mayFollowSeal(nextDayNumber);
                 nextDayNumber++;
             }
         }
-        absentDayNumber = expiries.awaitsExpiries() ? OptionalInt.of(nextDayNumber) : OptionalInt.empty();
+        absentDayNumber =
+                expiries.awaitsExpiries() || awaitsLateExpiries ? OptionalInt.of(nextDayNumber) : OptionalInt.empty();
         return isComplete;
     }
 

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -103,6 +104,10 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes 
                         .toList(),
                 openDate,
                 closeTimes);
+    }
+
+    Optional<ArchiveFile> findDay(int dayNumber) {
+        return days.stream().filter(file -> file.day().dayNumber() == dayNumber).findFirst();
     }
 
     boolean hasDay(DayId day) {

@@ -57,8 +57,8 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public CloseTimes getCloseTimes() {
-        return catalog.closeTimes();
+    public DayCatalog getCatalog() {
+        return catalog;
     }
 
     @Override

@@ -21,11 +21,16 @@ final class ExpiryMatcher {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReportDecoder report = new ReportDecoder();
+    private final LateExpiries lateExpiries;
     private long firstOrderId = Long.MAX_VALUE;
     private long lastOrderId;
     private long openDayOrderCount;
     private boolean hasLostRecord;
     private boolean hasLaterOrder;
+
+    ExpiryMatcher(LateExpiries lateExpiries) {
+        this.lateExpiries = lateExpiries;
+    }
 
     /** Returns a handler for the date's own files that passes their items to {@code handler}. */
     ItemDecoder.ItemHandler wrapHandler(ItemDecoder.ItemHandler handler) {
@@ -39,21 +44,23 @@ final class ExpiryMatcher {
                 } else {
                     removeOrderIfFinished();
                 }
-                isOfPreviousDate = !hasLostRecord
-                        && SealedDay.isExpiry(message, 0)
-                        && report.orderId() < firstOrderId
-                        && report.timeInForce() != TimeInForce.GOOD_TILL_CANCEL;
+                isOfPreviousDate = SealedDay.isExpiry(message, 0)
+                        && (report.timeInForce() == TimeInForce.GOOD_TILL_CANCEL
+                                ? lateExpiries.isOfPreviousDate(report)
+                                : !hasLostRecord && report.orderId() < firstOrderId);
             }
             handler.onItem(message, isOfDay && !isOfPreviousDate);
         };
     }
 
     /** Returns a handler for the files after the date that passes only the date's expiries to {@code handler}. */
-    ItemDecoder.ItemHandler selectLaterExpiries(ItemDecoder.ItemHandler handler) {
+    ItemDecoder.ItemHandler selectLaterExpiries(ItemDecoder.ItemHandler handler, boolean includesGoodTillDate) {
         return (message, isOfDay) -> {
             if (isOfDay && decodeOrderEvent(message)) {
                 hasLaterOrder |= report.execType() == EXEC_TYPE_NEW;
-                if (removeOrderIfFinished() && SealedDay.isExpiry(message, 0)) {
+                boolean isFinishedDayOrder = removeOrderIfFinished();
+                if (SealedDay.isExpiry(message, 0)
+                        && (isFinishedDayOrder || (includesGoodTillDate && lateExpiries.isOfDate(report)))) {
                     handler.onItem(message, /* isOfDay= */ true);
                 }
             }

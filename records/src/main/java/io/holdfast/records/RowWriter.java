@@ -1,8 +1,10 @@
 package io.holdfast.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import io.holdfast.control.Output;
@@ -41,10 +43,13 @@ final class RowWriter {
                     "(?=.*\\d)[\\d., /-]*(" + MONTH_NAMES + ")[\\d.,: /-]*"),
             Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
-    /** ASCII control characters, such as ESC, except those that a quoted cell carries as white space. */
-    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&[^\\t\\r\\n]]");
+    /** Control characters, such as ESC and CSI, except those that a quoted cell carries as white space. */
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
-    // Unicode's Control Pictures. A broker's text is ISO 8859-1, so it never has these itself.
+    private static final char DELETE = 0x7f;
+
+    // Unicode's Control Pictures, which lack the C1 controls. A broker's text is ISO 8859-1, so it has no picture and
+    // no angle bracket ⟨ itself.
     private static final char NUL_PICTURE = '␀';
     private static final char DELETE_PICTURE = '␡';
 
@@ -68,7 +73,7 @@ final class RowWriter {
         // Some locales also split cells at a semicolon, unless it is quoted.
         ObjectMapper mapper = format == Format.CSV
                 ? new CsvMapper().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
-                : new ObjectMapper();
+                : JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
         try {
             generator = mapper.disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
                     .createGenerator((OutputStream) stream)
@@ -110,6 +115,9 @@ final class RowWriter {
 
     private static String toControlPicture(MatchResult match) {
         char character = match.group().charAt(0);
+        if (character > DELETE) {
+            return "⟨%02X⟩".formatted((int) character);
+        }
         return Character.toString(character < ' ' ? NUL_PICTURE + character : DELETE_PICTURE);
     }
 

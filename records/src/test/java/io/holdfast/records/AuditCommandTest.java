@@ -246,8 +246,8 @@ class AuditCommandTest {
         }
 
         @Override
-        public CloseTimes getCloseTimes() {
-            return closeTimes;
+        public DayCatalog getCatalog() {
+            return new DayCatalog(listFilesAfter(-1), LocalDate.MAX, closeTimes);
         }
 
         @Override

@@ -8,6 +8,7 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.engine.archive.ItemDecoder;
+import io.holdfast.protocol.TermTags;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.Reason;
@@ -15,10 +16,14 @@ import io.holdfast.protocol.sbe.ReportDecoder;
 import io.holdfast.protocol.sbe.ReportEncoder;
 import io.holdfast.protocol.sbe.ReportKind;
 import io.holdfast.protocol.sbe.TimeInForce;
-import io.holdfast.testsupport.KnownIssue;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each file is of its own date, and is written as its reports. "0:7" has ExecType 0 and OrderID 7, a leading "-" marks a
- * report that the file does not own, and a trailing "g" one of a GTC order.
+ * report that the file does not own, and a trailing "g" one of a GTC order. "C:7@2g" is of an order that is good till day 2.
  */
 class DateReaderTest {
     @Test
@@ -47,16 +52,25 @@ class DateReaderTest {
         assertThat(readDate(archive, 2)).isEqualTo("0:5 C:5");
     }
 
-    /** Reports store a good-till-date order as GTC, so the expiry of such an order is that of a GTD order. */
     @Test
-    void takesLateExpiryOfGoodTillDateOrderFromNextFile() {
-        Archive archive = new ScriptedArchive("0:1 0:2g", "C:1 C:2g");
+    void takesLateExpiriesOfGoodTillDateOrdersFromLaterFiles() {
+        ScriptedArchive archive =
+                new ScriptedArchive("0:1@1g 0:2@2g 0:3@3g", "0:4@1g", "C:4@1g", "C:1@1g C:2@2g C:3@3g");
+        archive.daysSealedByClose = Set.of(1, 2);
 
-        KnownIssue.expectFailure(
-                "the expiries of the date",
-                () -> assertThat(readDate(archive, 0))
-                        .as("the expiries of the date")
-                        .isEqualTo("0:1 0:2 C:1 C:2"));
+        assertThat(readDate(archive, 0)).isEqualTo("0:1 0:2 0:3");
+        assertThat(readDate(archive, 1)).isEqualTo("0:4 C:4 C:1");
+        assertThat(readDate(archive, 2)).isEqualTo("C:2");
+        assertThat(readDate(archive, 3)).isEqualTo("C:3");
+    }
+
+    /** An operator's close before the end of the ExpireDate leaves the order open. */
+    @Test
+    void keepsExpiryInItsFileIfThePreviousSealHasWaited() {
+        Archive archive = new ScriptedArchive("0:1@0g", "C:1@0g");
+
+        assertThat(readDate(archive, 0)).isEqualTo("0:1");
+        assertThat(readDate(archive, 1)).isEqualTo("C:1");
     }
 
     @Test
@@ -94,6 +108,13 @@ class DateReaderTest {
     private static DirectBuffer encodeReport(String text) {
         char execType = text.charAt(0);
         UnsafeBuffer message = new UnsafeBuffer(new byte[512]);
+        String attributes = "";
+        if (text.contains("@")) {
+            int tag = TermTags.EXPIRE_DATE;
+            attributes = "\0\0\0" + (char) (tag & 0xFF) + (char) (tag >> Byte.SIZE) + (char) 8
+                    + LocalDate.ofEpochDay(Character.digit(text.charAt(4), 10))
+                            .format(DateTimeFormatter.BASIC_ISO_DATE);
+        }
         new ReportEncoder()
                 .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
                 .kind(ReportKind.EXECUTION)
@@ -101,12 +122,18 @@ class DateReaderTest {
                 .orderId(Character.digit(text.charAt(2), 10))
                 .timeInForce(text.endsWith("g") ? TimeInForce.GOOD_TILL_CANCEL : TimeInForce.DAY)
                 .leavesQuantity(execType == '0' ? 1 : 0)
-                .reason(execType == 'C' ? Reason.END_OF_DAY : Reason.NONE);
+                .reason(execType == 'C' ? Reason.END_OF_DAY : Reason.NONE)
+                .clOrdId("")
+                .origClOrdId("")
+                .symbol("")
+                .account("")
+                .putAttributes(attributes.getBytes(StandardCharsets.ISO_8859_1), 0, attributes.length());
         return message;
     }
 
     private static final class ScriptedArchive implements Archive {
         private final List<String> days;
+        private Set<Integer> daysSealedByClose = Set.of();
 
         ScriptedArchive(String... days) {
             this.days = List.of(days);
@@ -138,8 +165,13 @@ class DateReaderTest {
         }
 
         @Override
-        public CloseTimes getCloseTimes() {
-            return CloseTimes.UNKNOWN;
+        public DayCatalog getCatalog() {
+            Map<DayId, Long> closeTimesNs = new HashMap<>();
+            for (ArchiveFile file : listFilesAfter(-1)) {
+                int dayNumber = file.day().dayNumber();
+                closeTimesNs.put(file.day(), dayNumber + (daysSealedByClose.contains(dayNumber - 1) ? 0L : 1L));
+            }
+            return new DayCatalog(listFilesAfter(-1), LocalDate.MAX, new CloseTimes(closeTimesNs));
         }
 
         @Override

@@ -170,7 +170,9 @@ class DirectoryArchiveTest {
         new MoveTarget(directory)
                 .storeDays((_, _) -> {}, List.of(), new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY), DATE, closeTimes));
 
-        assertThat(new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect).getCloseTimes())
+        assertThat(new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect)
+                        .getCatalog()
+                        .closeTimes())
                 .isEqualTo(closeTimes);
     }
 

@@ -53,6 +53,14 @@ class RowWriterTest {
     }
 
     @Test
+    void escapesC1ControlCharactersInBothFormats() throws IOException {
+        String text = "é\2332K";
+
+        assertThat(readCsvCell(text)).isEqualTo("é⟨9B⟩2K");
+        assertThat(writeRows(RowWriter.Format.JSONL, text)).startsWith("{\"text\":\"\\u00E9\\u009B2K\"");
+    }
+
+    @Test
     void quotesTextWithSeparatorOfOtherLocales() {
         assertThat(writeRows(RowWriter.Format.CSV, "a;=1")).contains("\"a;=1\",");
     }
