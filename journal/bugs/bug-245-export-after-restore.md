@@ -1,11 +1,17 @@
 # Bug 245: `export` exits with 0 for the date of a data loss
 
-Found by a model that tested the operator's tools. **Open.**
+Found by a model that tested the operator's tools.
 
 **Symptom:** After a restore, `export trades --date` had no row for a confirmed trade, and exited with 0. `audit` did the same for sessions that had logged on after the backup.
 
-**Cause:** `DataLossRecovery.recordLoss` puts no record into the report store, so no day's file shows the loss.
+**Cause:** No day's file showed the loss.
 
-**Proposed fix:** Store a record with the last surviving time and the recovery time, and exit with 1 for each date that overlaps it. Every export of that date would then fail for ever, so a procedure that needs exit code 0, such as the check before an `archive move`, needs a way to accept the loss.
+**Fix:** From cluster version 6, `LossMarker` adds an `ArchivedDataLoss` to the list of sessions, for the open day and for each day that a missed close starts. That list begins every
+archive file and is read by the commands for the open day, so no new request is needed, and a moved file proves itself. The commands print everything, name the interval, and exit with 1.
+A date without a close counts as a part of the next day.
 
-**Test:** The expected failure in `BackupTest.restoresOnlineBackupForCancelsOnlyAndIssuesNoIdAgain`.
+**Rejected:** A record in the report store. The retained `audit` reads only one session's records, and a date whose closes are all lost has no file.
+
+**Test:** `DataLossRecoveryTest.marksEachDayThatOverlapsTheLoss`, `marksTheLossOfAnEarlierClusterVersionAtTheActivation`, and `BackupTest.restoresOnlineBackupForCancelsOnlyAndIssuesNoIdAgain`.
+
+**Cost:** The export of that date exits with 1 for ever, also if nothing had traded in the interval: the cluster cannot know that. `archive move` and `backup` are not affected.

@@ -1345,6 +1345,13 @@
     <data name="firm" id="8" type="Text"/>
   </sbe:message>
 
+  <!-- Among the ArchivedSessions: the day may lack the reports of an interval whose entries a forced recovery has lost. -->
+  <sbe:message name="ArchivedDataLoss" id="270" sinceVersion="6">
+    <field name="dayNumber" id="1" type="int32"/>
+    <field name="startTimeNs" id="2" type="int64"/>
+    <field name="endTimeNs" id="3" type="int64"/>
+  </sbe:message>
+
   <!-- The body of a closing SequenceRecord: which of the session's numbers the connection has written. -->
   <sbe:message name="OutputSummary" id="230" sinceVersion="4">
     <field name="firstResentSeqNum" id="1" type="int64"/>

@@ -27,6 +27,7 @@ final class DataLossRecovery {
         long elapsedNs = Math.max(timestampNs, command.recoveryTimeNs()) - ID_EPOCH_NS;
         long lastKeptOrderId = state.matching.getControls().getLastOrderId();
         state.matching.getAuctions().abandonPausedUncross(timestampNs);
+        state.lossMarker.recordLoss(command.lastEntryTimeNs(), timestampNs);
         state.heldRequests.onDataLost(TimeUnit.NANOSECONDS.toSeconds(elapsedNs));
         state.matching
                 .getControls()
@@ -54,6 +55,14 @@ final class DataLossRecovery {
         }
         for (int sessionId = 0; isSuspended && sessionId < state.directory.getSessionCount(); sessionId++) {
             LostHistory.markPossibleRepeats(sessionId, state.sessions, state.streams);
+        }
+    }
+
+    /** Likewise, for the days' mark of the loss. */
+    static void onVersion6Activated(EngineState state, long timestampNs) {
+        long lossTimeNs = state.matching.getControls().getDataLossTimeNs();
+        if (lossTimeNs != 0) {
+            state.lossMarker.recordLoss(lossTimeNs, timestampNs);
         }
     }
 

@@ -2,6 +2,7 @@ package io.holdfast.engine;
 
 import io.holdfast.engine.archive.ArchivedSessions;
 import io.holdfast.engine.archive.ClosedDays;
+import io.holdfast.engine.archive.LossMarker;
 import io.holdfast.engine.archive.TradeIndex;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.memory.StateMemory;
@@ -55,6 +56,7 @@ final class EngineState {
     final OrderRateStates orderRates;
     final ArchivedSessions archivedSessions;
     final ClosedDays closedDays;
+    final LossMarker lossMarker;
     final TradeIndex tradeIndex;
     final LastTradeCancels lastTradeCancels;
     final DelayRecords failoverDelays;
@@ -136,6 +138,7 @@ final class EngineState {
         this.failoverDelays = DelayRecords.openFailoverDelays(memory, store);
         this.commitDelays = DelayRecords.openCommitDelays(memory, store);
         this.commandResults = new CommandResults(memory);
+        this.lossMarker = new LossMarker(memory, closedDays, archivedSessions);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
     }
 
@@ -180,6 +183,7 @@ final class EngineState {
     private void closeDay(long closeTimeNs, long timestampNs, int lastEndedEpochDay) {
         tradeIndex.closeDay();
         closedDays.closeDay(closeTimeNs, timestampNs);
+        lossMarker.onDayClosed(closeTimeNs);
         purger.stopPurge();
         reclaimer.startPass(timestampNs, closedDays.getArchivedPosition());
         venue.setCloseExecId(matching.getLastExecId());

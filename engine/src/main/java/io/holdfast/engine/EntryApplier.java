@@ -34,6 +34,7 @@ final class EntryApplier {
     private final Runnable startArchive;
     private final LongConsumer recordActivationTime;
     private final Runnable onVersion4Activated;
+    private final LongConsumer onVersion6Activated;
     private final Runnable startConfirmations;
     private final ReportRetention retention;
     private final IntConsumer freeRemovedRegions;
@@ -56,6 +57,7 @@ final class EntryApplier {
         this.budget = budget;
         this.startArchive = state::startArchive;
         this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
+        this.onVersion6Activated = timestampNs -> DataLossRecovery.onVersion6Activated(state, timestampNs);
         this.startConfirmations = () -> state.sessions.startConfirmations(state.purger::hasPurgedReports);
         this.retention = state.reclaimer.getRetention();
         this.tracker = new RequestTracker(state, pipeline);
@@ -146,6 +148,9 @@ final class EntryApplier {
         }
         if (previousVersion < ClusterVersion.V5 && clusterVersion >= ClusterVersion.V5) {
             startConfirmations.run();
+        }
+        if (previousVersion < ClusterVersion.V6 && clusterVersion >= ClusterVersion.V6) {
+            onVersion6Activated.accept(timestampNs);
         }
         if (!FeedSessions.hasFeed(previousVersion) && FeedSessions.hasFeed(clusterVersion)) {
             feedSessions.requestNewSession(timestampNs);

@@ -3,9 +3,14 @@ package io.holdfast.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ArchivedDataLossDecoder;
+import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RecordDataLossEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class DataLossRecoveryTest {
@@ -100,6 +105,41 @@ class DataLossRecoveryTest {
 
         assertThat(session.logOn(EngineFixture.PRIMARY, /* isReset= */ true).possResendReportIndex())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void marksEachDayThatOverlapsTheLoss() {
+        fixture.applyCommands(TestMessages.encodeCloseDay(0));
+        long lastEntryTimeNs = fixture.engine.getArchive().getDays().getCloseTimeNs(0);
+
+        fixture.timeOffsetNs += 1000;
+        recordLoss(lastEntryTimeNs);
+        fixture.applyCommands(TestMessages.encodeCloseDay(/* scheduledTimeNs= */ lastEntryTimeNs + 1));
+        fixture.applyCommands(TestMessages.encodeCloseDay(0));
+
+        assertThat(fixture.engine.getArchive().getDays().getClosedCount()).isEqualTo(3);
+        assertThat(listMarkedDays(fixture)).containsExactly(1, 2);
+    }
+
+    @Test
+    void marksTheLossOfAnEarlierClusterVersionAtTheActivation() {
+        EngineFixture restored = new EngineFixture(1, EngineConfig.forSimulation(), ClusterVersion.V5);
+        restored.applyCommands(encodeLoss(100));
+        assertThat(listMarkedDays(restored)).isEmpty();
+
+        restored.applyCommands(TestMessages.encodeActivation(ClusterVersion.V6));
+
+        assertThat(listMarkedDays(restored)).containsExactly(0);
+    }
+
+    private static List<Integer> listMarkedDays(EngineFixture source) {
+        return Messages.splitItems(new UnsafeBuffer(source.engine.getArchive().readSessions(0, Integer.MAX_VALUE)))
+                .stream()
+                .filter(item -> Messages.getTemplateId(item, 0) == ArchivedDataLossDecoder.TEMPLATE_ID)
+                .map(item -> new ArchivedDataLossDecoder()
+                        .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
+                        .dayNumber())
+                .toList();
     }
 
     private void recordLoss(long lastEntryTimeNs) {

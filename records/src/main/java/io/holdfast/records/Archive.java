@@ -6,7 +6,6 @@ import io.holdfast.engine.archive.ArchiveFile;
 import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.ItemDecoder;
 import io.holdfast.protocol.Messages;
-import io.holdfast.protocol.sbe.ArchivedSessionDecoder;
 import io.holdfast.protocol.sbe.RecordLostDecoder;
 import java.time.LocalDate;
 import java.util.List;
@@ -42,11 +41,27 @@ public interface Archive {
         BlockAddress.readAllBlocks(file.day(), address -> Optional.of(readBlock(file, address)), consumer);
     }
 
+    /** Like {@link #readDay}, but reads only the blocks that have the day's sessions. */
+    default void readSessions(ArchiveFile file, SessionIdentities sessions) {
+        MutableBoolean isFinished = new MutableBoolean();
+        ItemDecoder decoder = new ItemDecoder((message, _) -> {
+            if (SessionIdentities.isSessionItem(message)) {
+                sessions.addArchivedSession(message);
+            } else {
+                isFinished.value = true;
+            }
+        });
+        BlockAddress.readAllBlocks(
+                file.day(),
+                address -> isFinished.value ? Optional.empty() : Optional.of(readBlock(file, address)),
+                decoder::decodeBlock);
+    }
+
     /** Adds the day's sessions to {@code sessions}, and then passes its other items to {@code handler}. Returns false if every matcher had lost a record of the day. */
     default boolean readDay(ArchiveFile file, SessionIdentities sessions, ItemDecoder.ItemHandler handler) {
         MutableBoolean isComplete = new MutableBoolean(true);
         ItemDecoder decoder = new ItemDecoder((message, isOfDay) -> {
-            if (Messages.getTemplateId(message, 0) == ArchivedSessionDecoder.TEMPLATE_ID) {
+            if (SessionIdentities.isSessionItem(message)) {
                 sessions.addArchivedSession(message);
             } else {
                 isComplete.value &= Messages.getTemplateId(message, 0) != RecordLostDecoder.TEMPLATE_ID;

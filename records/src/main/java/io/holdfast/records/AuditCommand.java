@@ -96,6 +96,10 @@ public final class AuditCommand implements Runnable {
         if (!sessions.provesVersion4At(retainedSinceNs)) {
             trailCheck.addDoubt(OLD_VERSION_DOUBT);
         }
+        sessions.getDataLosses()
+                .describeLosses(dayNumber -> closedDays.stream()
+                        .noneMatch(day -> day.dayNumber() == dayNumber && day.reclaimed() == Flag.TRUE))
+                .ifPresent(trailCheck::addDoubt);
         History history = consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer);
         printMessages(history, createSelector(history, () -> CloseTimes.listTimesNs(closedDays)));
         trailCheck.requireExactTrail();
@@ -117,6 +121,7 @@ public final class AuditCommand implements Runnable {
         if (readers.stream().anyMatch(reader -> reader.getOldRecords().mayLackMessages())) {
             trailCheck.addDoubt(OLD_VERSION_DOUBT);
         }
+        sessions.getDataLosses().describeLosses(DataLosses.selectDays(days)).ifPresent(trailCheck::addDoubt);
         printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(DateReader::requireAllExpiries);
@@ -155,7 +160,9 @@ public final class AuditCommand implements Runnable {
     private OrderSelector createArchiveSelector(Archive archive, List<ArchivedHistory> histories) {
         return createSelector(
                 joinHistories(histories),
-                () -> histories.stream().flatMapToLong(history -> history.listCloseTimesNs(archive.getCatalog().closeTimes())));
+                () -> histories.stream()
+                        .flatMapToLong(history ->
+                                history.listCloseTimesNs(archive.getCatalog().closeTimes())));
     }
 
     private OrderSelector createSelector(History history, Supplier<LongStream> closeTimesNs) {

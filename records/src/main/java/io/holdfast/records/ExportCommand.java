@@ -77,23 +77,44 @@ public final class ExportCommand implements Runnable {
         source.findWarning().ifPresent(warning -> {
             throw new CommandException(CommandException.UNAVAILABLE, warning);
         });
+        sessions.getDataLosses().requireNoLoss(dayNumber -> dayNumber == trades.getDayNumber());
     }
 
     private void exportDate(LocalDate date) {
         archiveOptions.useArchive(archive -> {
             List<ArchiveFile> files = archive.findDays(date);
             RowWriter writer = new RowWriter(format, ReportRows.listExportColumns(), System.out);
+            SessionIdentities sessions = new SessionIdentities();
             try {
-                Archive.requireComplete(exportDays(archive, date, files, writer), date);
+                Archive.requireComplete(exportDays(archive, date, files, sessions, writer), date);
             } finally {
                 writer.finishOutput();
             }
             archive.requireWholeDate(date);
+            if (files.isEmpty()) {
+                requireNoLossOfNextDay(archive, date);
+            }
+            sessions.getDataLosses().requireNoLoss(DataLosses.selectDays(files));
         });
     }
 
-    private boolean exportDays(Archive archive, LocalDate date, List<ArchiveFile> files, RowWriter writer) {
+    /** A loss can include every close of {@code date}. The day that then spans it is marked in its own file, or in that of a missed close. */
+    private static void requireNoLossOfNextDay(Archive archive, LocalDate date) {
+        int nextDayNumber = archive.getCatalog().days().stream()
+                .filter(file -> file.date().isAfter(date))
+                .findFirst()
+                .orElseThrow()
+                .day()
+                .dayNumber();
         SessionIdentities sessions = new SessionIdentities();
+        archive.listFilesAfter(nextDayNumber - 2).stream()
+                .limit(2)
+                .forEach(file -> archive.readSessions(file, sessions));
+        sessions.getDataLosses().requireNoLoss(dayNumber -> dayNumber == nextDayNumber);
+    }
+
+    private boolean exportDays(
+            Archive archive, LocalDate date, List<ArchiveFile> files, SessionIdentities sessions, RowWriter writer) {
         MessageHeaderDecoder header = new MessageHeaderDecoder();
         ReportDecoder report = new ReportDecoder();
         boolean isComplete = true;

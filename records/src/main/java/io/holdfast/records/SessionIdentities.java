@@ -1,6 +1,8 @@
 package io.holdfast.records;
 
 import io.holdfast.control.CommandException;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ArchivedDataLossDecoder;
 import io.holdfast.protocol.sbe.ArchivedSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -43,6 +45,7 @@ final class SessionIdentities {
     private final Int2ObjectHashMap<SequencedSet<Definition>> definitionsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, SessionIdentity>> identitiesById = new Int2ObjectHashMap<>();
     private final Map<String, Integer> idsBySenderCompId = new HashMap<>();
+    private final DataLosses dataLosses = new DataLosses();
     private boolean hasUntimedDefinition;
     private long firstDefinitionTimeNs = Long.MAX_VALUE;
 
@@ -51,7 +54,23 @@ final class SessionIdentities {
         addDefinition(sessionId, new Definition(lastExecId, timeNs, UNKNOWN, -1, identity));
     }
 
+    /** Tells whether {@code message} is of those that start every archive file. */
+    static boolean isSessionItem(DirectBuffer message) {
+        int templateId = Messages.getTemplateId(message, 0);
+        return templateId == ArchivedSessionDecoder.TEMPLATE_ID || templateId == ArchivedDataLossDecoder.TEMPLATE_ID;
+    }
+
+    /** Returns the losses that were listed among the sessions. */
+    DataLosses getDataLosses() {
+        return dataLosses;
+    }
+
+    /** Takes any message for which {@link #isSessionItem} holds. */
     void addArchivedSession(DirectBuffer message) {
+        if (Messages.getTemplateId(message, 0) == ArchivedDataLossDecoder.TEMPLATE_ID) {
+            dataLosses.addLoss(message);
+            return;
+        }
         ArchivedSessionDecoder session =
                 new ArchivedSessionDecoder().wrapAndApplyHeader(message, 0, new MessageHeaderDecoder());
         addDefinition(

@@ -45,6 +45,10 @@ public final class OpenDayTrades {
         return client.callWithLeader(leader -> new OpenDayTrades(client, leader, tradeId).readTrade(tradeId));
     }
 
+    public int getDayNumber() {
+        return dayNumber;
+    }
+
     /** Returns null at the end. */
     public @Nullable ReportDecoder readNextReport() {
         while (items.hasNext() || nextCursor != 0) {

@@ -6,6 +6,7 @@ import io.holdfast.engine.session.SessionDirectory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.ArchivedDataLossEncoder;
 import io.holdfast.protocol.sbe.ArchivedSessionEncoder;
 import io.holdfast.protocol.sbe.DefineSessionDecoder;
 import io.holdfast.protocol.sbe.Flag;
@@ -14,7 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * An ArchivedSession for every definition that a session has had under cluster version 3, each behind its length. An
- * archive starts with them, so that it names the firm which a session had at the time of each report.
+ * archive starts with them, so that it names the firm which a session had at the time of each report. Each
+ * ArchivedDataLoss is among them.
  */
 public final class ArchivedSessions {
     private static final long LENGTH_ADDRESS = 0;
@@ -67,6 +69,19 @@ public final class ArchivedSessions {
                 .targetCompId(definition.targetCompId())
                 .firm(definition.firm())
                 .limit();
+        appendItem(itemLength);
+    }
+
+    void addDataLoss(int dayNumber, long startTimeNs, long endTimeNs) {
+        appendItem(new ArchivedDataLossEncoder()
+                .wrapAndApplyHeader(item, Messages.LENGTH_PREFIX_SIZE, new MessageHeaderEncoder())
+                .dayNumber(dayNumber)
+                .startTimeNs(startTimeNs)
+                .endTimeNs(endTimeNs)
+                .limit());
+    }
+
+    private void appendItem(int itemLength) {
         item.putInt(0, itemLength - Messages.LENGTH_PREFIX_SIZE);
         region.putBytes(ITEMS_ADDRESS + getLength(), item, 0, itemLength);
         region.putLong(LENGTH_ADDRESS, getLength() + itemLength);

@@ -102,7 +102,7 @@ public final class StateLayout {
                 "matching.auctionSchedule matching.calendar.earlyClose matching.staticBands");
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.tickTables");
         addRegions(new Region(1, ClusterVersion.V6), """
-                archive.trade-dates matching.calendar.deferredClose matching.uncrossAllocation
+                archive.trade-dates archive.data-loss matching.calendar.deferredClose matching.uncrossAllocation
                 matching.refillCredits matching.refillCredits.chargeTimes matching.firms.reserves
                 """);
         addRegions(new Region(1, ClusterVersion.V5), "matching.instruments.identifiers matching.auctions");

@@ -20,7 +20,6 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import io.holdfast.testbed.ActiveLoad;
-import io.holdfast.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -98,18 +97,19 @@ class BackupTest {
                 .asText();
         assertThat(runCommand(cluster, "export", "orders", "--date", date).assertExitCode(0))
                 .contains("\"CANCELLED\"");
+        runCommand(cluster, "export", "trades").assertExitCode(CommandException.FAILED);
         runCommand(cluster, "close-day").assertExitCode(0);
+        runCommand(cluster, "export", "trades").assertExitCode(0);
         String lossDate = runCommand(cluster, "archive", "list", "--json")
                 .parseJsonLines()
                 .getFirst()
                 .findValuesAsText("date")
                 .getLast();
-        KnownIssue.expectFailure(
-                "the export that lacks a lost trade",
-                () -> assertThat(runCommand(cluster, "export", "trades", "--date", lossDate)
-                                .exitCode())
-                        .as("the exit code of the export that lacks a lost trade")
-                        .isEqualTo(CommandException.FAILED));
+        for (String command : List.of("export trades", "audit " + session.senderCompId())) {
+            assertThat(runCommand(cluster, (command + " --date " + lossDate).split(" "))
+                            .assertExitCode(CommandException.FAILED))
+                    .contains("the cluster has lost what happened from");
+        }
 
         try (Stream<Path> files = Files.list(backup.resolve("state"))) {
             Files.write(files.findFirst().orElseThrow(), new byte[] {1}, StandardOpenOption.APPEND);
