@@ -38,5 +38,26 @@ Added tests and assertions are omitted. No acceptance definition file or fixed s
 | `OrderHistoryScenarioTest`, `LateLeaderRecoveryTest`, `RecordStreamTest`, `FixPortTest`, `DeliveryTrackerTest`, `RollingRestartTest`, `MatcherMember`, `SimulatedDisk` | As strict | Only fixtures, signatures or messages changed. |
 | New refusals that the interface does not state | **Clients** | A feed connection's 17th different depth gets 281=5, and a learner limits failed logins. `close-day` is refused while an uncross is due. A mass cancel for all symbols is refused if its currency or MIC fits only some. After `force-recovery`, `term` exceeds 32 bits. |
 
-These later changes have had no review. `BackupTest` and `RecordsTest` confirm their reports before a reset. `FixClient` counts the repeats that follow a reset as a resend. `LogoutScenarioTest` has its limit of 1 s for the reports again. `ApplyConfigTest` now expects the refusal of bug 156, and closes the day. `ReportIndexTest.purgesTheStatusAnswersBetweenStoredLocators`
-expects the silent session to keep its answers, as bug 210 requires.
+## The later changes
+
+Another model, which wrote none of them, read these. `LogoutScenarioTest` has its limit of 1 s for the reports again.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `ApplyConfigTest` expects a refusal "until the close", and closes the day | Stricter | It adds the refusal of bug 156, and shows that the instrument's conflict has ended by itself. Every earlier assertion remains. |
+| `ReportIndexTest`: the silent session keeps its expired day and its 39 status answers | As strict | Both lists are compared exactly, and the confirming session's counts are unchanged. "No committed report is ever lost." The stored bytes of the first day are no longer compared, since only one session has them. |
+| `BackupTest` and `RecordsTest` confirm their reports before a reset, with a HeartBtInt of 5 s | Allowed | "The others repeat." The assertions are unchanged. Neither test covers an audit of unconfirmed repeats, which `AuditAfterResetTest` does. |
+| `FixClient` counts a message with 43=Y, 97=Y and the next number as new | Allowed, slightly wide | A repeat "under a new sequence number" has 97=Y, and every later number is still checked. It applies on any connection, not only after a reset. |
+
+## The looser checks, corrected
+
+The model of the last section made these changes, so they have had no review.
+
+| check | now |
+| --- | --- |
+| `CancelChecker.mayExceedDailyLimit` | `DailyLimitCancelChecker` needs an open buy above the sell's price, and a limit that the firm could pass at the highest bids. It does not tell the uncross from the rest of its auction. |
+| `FirmChecker.checkExecutedNotional` | It counts the sells of auctions. |
+| `TradingHoursChecker` | A static band no longer excuses an uncross outside the hours. In a seed with a new calendar, it omits the reports of the time in which either may apply, and does not require a status message for each phase. |
+| `AuditAfterResetTest.printsSeqNumThatWasResent` | After a kill, the expected exit code follows from the matchers' backlog of the session before the reset. |
+| `TradesTest` | It asserts the order of the feed's messages up to the trade cancel, and up to the new definition. |
+| The refills beyond 10,000 a second, the daily limit in a long uncross, C1 characters, `export` after a loss and a late expiry's date | Fixed, as bugs 270, 153, 171, 245 and 246. `IcebergTest` no longer requires that 500 FOK orders without credit all execute: no bound on the trades can keep both that and "every refill goes behind its price level". |

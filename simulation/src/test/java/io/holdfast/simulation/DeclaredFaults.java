@@ -1,6 +1,7 @@
 package io.holdfast.simulation;
 
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
+import io.holdfast.loadgen.check.VenueEvents;
 import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.protocol.FailedRequest;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ final class DeclaredFaults {
 
     /** When a kill switch may have entered the log, on the brokers' clock. */
     final Map<String, Interval> killSwitchesByFirm = new HashMap<>();
+
+    /** Null unless the operator has changed the calendar. */
+    VenueEvents.CalendarChange calendarChange;
 
     final InstrumentCommands instrumentCommands = new InstrumentCommands();
 

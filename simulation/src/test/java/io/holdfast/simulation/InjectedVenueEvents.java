@@ -6,6 +6,7 @@ import io.holdfast.loadgen.history.SessionProfile;
 import io.holdfast.simulation.InstrumentCommands.Effect;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Answers the checker's questions about the venue from the operator's commands and the schedule.
@@ -58,6 +59,11 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     @Override
     public boolean mayHaveAuctions() {
         return simulation.seed >= MarketSchedule.FIRST_SEED;
+    }
+
+    @Override
+    public Optional<CalendarChange> findCalendarChange() {
+        return Optional.ofNullable(simulation.declaredFaults.calendarChange);
     }
 
     @Override

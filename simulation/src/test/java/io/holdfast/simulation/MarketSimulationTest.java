@@ -20,5 +20,6 @@ class MarketSimulationTest {
         assertThat(batch.getCounts().get("brokers EXACT_UNCROSSES")).isPositive();
         assertThat(batch.getCounts().get("brokers FILLS_WITH_ORDER_TERMS")).isPositive();
         assertThat(batch.getCounts().get("brokers AUCTION_ONLY_FILLS")).isPositive();
+        assertThat(batch.getCounts().get("calendar changes")).isPositive();
     }
 }

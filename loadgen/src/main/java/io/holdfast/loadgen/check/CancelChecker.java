@@ -82,7 +82,6 @@ final class CancelChecker {
                 ? venueEvents.mayCloseDay(lifetime) && (order.mayExpire() || Codes.isAuctionOnly(order.timeInForce))
                 : Codes.isAuctionOnly(order.timeInForce)
                         || venueEvents.mayCancelOrders(profile.firm(), order.symbol, lifetime)
-                        || mayExceedDailyLimit(order, report)
                         || hasMassCancelBetween(order, report)
                         || (isCancelledOnDisconnect(order)
                                 && disconnects.mayCancelBetween(order.lastRequestIndex, report.getIndex()));
@@ -94,9 +93,11 @@ final class CancelChecker {
                 && venueEvents.mayHaveAuctions()
                 && rules.instruments().get(order.symbol).band().basisPoints() != 0;
         makerCancels.selfTradeIndexes().set(report.getIndex(), mayBeSelfTrade);
+        boolean mayBeLimited = !isExpiry && mayExceedDailyLimit(order, report);
+        makerCancels.dailyLimitIndexes().set(report.getIndex(), mayBeLimited);
         if (mayBeBeyondBand) {
             makerCancels.bandedPriceTicksByIndex().put(report.getIndex(), order.priceTicks);
-        } else if (!mayBeSelfTrade) {
+        } else if (!mayBeSelfTrade && !mayBeLimited) {
             findings.addViolation(ViolationKind.UNEXPECTED_CANCEL, report, "no request or disconnect explains it");
         }
     }

@@ -38,7 +38,7 @@ final class CheckedSession {
         }
         TradingCalendar calendar = options.rules().controls().calendar();
         if (calendar != null) {
-            new TradingHoursChecker(this, calendar, options, epochOffsetNs).checkSession();
+            TradingHoursChecker.checkSession(this, calendar, options, epochOffsetNs);
         }
         if (recording.formatVersion() == 1) {
             findings.removeViolations(KINDS_SINCE_VERSION_2);

@@ -53,5 +53,7 @@ public enum Counter {
     /** Fills of orders at the opening or at the close. */
     AUCTION_ONLY_FILLS,
     /** Fills of orders that are post-only, or have a MaxFloor or a MinQty. */
-    FILLS_WITH_ORDER_TERMS
+    FILLS_WITH_ORDER_TERMS,
+    /** Cancels of sells that their firm's daily limit explains. */
+    DAILY_LIMIT_CANCELS
 }

@@ -47,15 +47,15 @@ final class FirmChecker {
         return findings;
     }
 
-    /** Takes a run within one trading day. A sell's fill in an auction may pass the limit, so it does not count. */
-    Findings checkExecutedNotional(long limit, List<InstrumentDefinition> instruments, boolean mayHaveAuctions) {
+    /** Takes a run within one trading day. */
+    Findings checkExecutedNotional(long limit, List<InstrumentDefinition> instruments) {
         Long2LongHashMap notionalsByFill = new Long2LongHashMap(0);
         sessions.forEach(session -> session.forEachExecutionReport(report -> {
             boolean isBuy = report.getSide() == Codes.BUY;
             long fillKey = isBuy ? report.getTradeId() : -report.getTradeId();
             if (report.getExecType() == Codes.TRADE_CANCEL) {
                 notionalsByFill.remove(fillKey);
-            } else if (report.getExecType() == Codes.TRADE && (isBuy || !mayHaveAuctions || !report.isAuctionFill())) {
+            } else if (report.getExecType() == Codes.TRADE) {
                 notionalsByFill.put(
                         fillKey,
                         report.getPriceTicks()

@@ -84,6 +84,9 @@ public final class HistoryChecker {
 
     private void checkControls(List<CheckedSession> trading, boolean allSessionsRecorded, Findings findings) {
         VenueRules rules = options.rules();
+        if (allSessionsRecorded && !options.events().mayHaveForeignOrders()) {
+            findings.addAll(DailyLimitCancelChecker.checkCancels(trading, rules, getCutoffEpochNs()));
+        }
         if (allSessionsRecorded) {
             findings.addAll(
                     PriceBandChecker.checkTrades(trading, rules.instruments(), options.events(), getCutoffEpochNs()));
@@ -109,10 +112,7 @@ public final class HistoryChecker {
             rules.controls().firms().stream()
                     .filter(firm -> firm.maxExecutedNotional() != 0)
                     .forEach(firm -> findings.addAll(new FirmChecker(firm.firm(), trading)
-                            .checkExecutedNotional(
-                                    firm.maxExecutedNotional(),
-                                    rules.instruments(),
-                                    options.events().mayHaveAuctions())));
+                            .checkExecutedNotional(firm.maxExecutedNotional(), rules.instruments())));
         }
         rules.firmBlocks().forEach(block -> findings.addAll(new FirmChecker(block.firm(), trading).checkBlock(block)));
     }

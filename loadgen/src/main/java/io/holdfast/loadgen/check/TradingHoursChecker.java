@@ -18,6 +18,12 @@ final class TradingHoursChecker {
     private final long epochOffsetNs;
     private final Event request = new Event();
 
+    /** The log times at which {@link #calendar} surely applies. */
+    private Interval checkedEpochs = Interval.ALWAYS;
+
+    /** An auction that was in its call phase when the calendar closed the venue must wait for the open. */
+    private boolean mayUncrossBeforeFirstOpen = true;
+
     // The latest result of findPhase, which holds from phaseStartNs on.
     private TradingCalendar.Phase phase = new TradingCalendar.Phase(false, 0);
     private long phaseStartNs;
@@ -27,7 +33,8 @@ final class TradingHoursChecker {
     private long lastReportNs;
     private long announcedEndNs;
 
-    TradingHoursChecker(CheckedSession session, TradingCalendar calendar, CheckOptions options, long epochOffsetNs) {
+    private TradingHoursChecker(
+            CheckedSession session, TradingCalendar calendar, CheckOptions options, long epochOffsetNs) {
         this.events = options.events();
         this.maxClockErrorNs = options.maxClockError().toNanos();
         this.epochOffsetNs = epochOffsetNs;
@@ -36,7 +43,40 @@ final class TradingHoursChecker {
         this.rules = options.rules();
     }
 
-    void checkSession() {
+    static void checkSession(
+            CheckedSession session, TradingCalendar calendar, CheckOptions options, long epochOffsetNs) {
+        TradingHoursChecker checker = new TradingHoursChecker(session, calendar, options, epochOffsetNs);
+        options.events()
+                .findCalendarChange()
+                .ifPresentOrElse(
+                        change -> checker.checkAcrossChange(
+                                new TradingHoursChecker(session, change.calendar(), options, epochOffsetNs),
+                                change.interval()),
+                        checker::checkWithoutChange);
+    }
+
+    /** It omits the reports of the time in which either calendar may apply. {@code interval} must have an end. */
+    private void checkAcrossChange(TradingHoursChecker next, Interval interval) {
+        long startNs = interval.startNs() + epochOffsetNs - maxClockErrorNs;
+        long endNs = interval.endNs() + epochOffsetNs + maxClockErrorNs;
+        Optional<TradingCalendar.AuctionWindow> auction = findAuction(endNs);
+        checkedEpochs = new Interval(Long.MIN_VALUE, startNs);
+        // A random end that has come stands.
+        next.checkedEpochs = new Interval(
+                auction.filter(window -> window.earliestEndNs() <= endNs)
+                        .map(TradingCalendar.AuctionWindow::endNs)
+                        .orElse(endNs),
+                Long.MAX_VALUE);
+        next.mayUncrossBeforeFirstOpen = !precedesEarliestEnd(endNs)
+                || !auction.equals(findAuction(startNs))
+                || !next.calendar.findPhase(startNs).equals(next.calendar.findPhase(endNs));
+        session.forEachExecutionReport(this::checkReport);
+        session.forEachExecutionReport(next::checkReport);
+        session.forEachMessage(
+                EventType.TRADING_SESSION_STATUS, status -> (hasPhaseOf(status) ? this : next).checkStatus(status));
+    }
+
+    private void checkWithoutChange() {
         session.forEachExecutionReport(this::checkReport);
         session.forEachMessage(EventType.TRADING_SESSION_STATUS, this::checkStatus);
         if (isConfigured()
@@ -55,6 +95,9 @@ final class TradingHoursChecker {
             return;
         }
         long timeNs = session.getTransactEpochNs(report);
+        if (!checkedEpochs.overlaps(new Interval(timeNs, timeNs))) {
+            return;
+        }
         firstReportNs = Math.min(firstReportNs, timeNs);
         lastReportNs = Math.max(lastReportNs, timeNs);
         boolean isOpen = findPhase(timeNs).isOpen();
@@ -91,9 +134,7 @@ final class TradingHoursChecker {
     private void checkStatus(Event status) {
         long endNs = status.getTransactEpochNs() == 0 ? TradingCalendar.NEVER : status.getTransactEpochNs();
         announcedEndNs = Math.max(announcedEndNs, endNs);
-        boolean isTrue = endNs == TradingCalendar.NEVER
-                || findPhase(endNs - 1)
-                        .equals(new TradingCalendar.Phase(status.getCode() == Codes.SESSION_OPEN, endNs));
+        boolean isTrue = hasPhaseOf(status);
         if (!isTrue || !isConfigured()) {
             session.getFindings()
                     .addViolation(
@@ -101,6 +142,13 @@ final class TradingHoursChecker {
                             status,
                             isTrue ? "the session is not configured for it" : "the calendar has no such phase");
         }
+    }
+
+    private boolean hasPhaseOf(Event status) {
+        long endNs = status.getTransactEpochNs();
+        return endNs == 0
+                || findPhase(endNs - 1)
+                        .equals(new TradingCalendar.Phase(status.getCode() == Codes.SESSION_OPEN, endNs));
     }
 
     private Interval getResponseInterval(Event response) {
@@ -115,12 +163,15 @@ final class TradingHoursChecker {
 
     /** Outside the hours, only an auction uncrosses whose end was due when they ended. An outage may delay that. */
     private boolean mayBeDueUncross(int symbol, long closedEpochNs) {
-        long closeNs = firstReportNs;
+        boolean followsChange = checkedEpochs.startNs() != Long.MIN_VALUE;
+        long closeNs = followsChange ? checkedEpochs.startNs() : firstReportNs;
+        if (followsChange && calendar.findPhase(closeNs).endNs() > closedEpochNs) {
+            return mayUncrossBeforeFirstOpen;
+        }
         while (calendar.findPhase(closeNs).endNs() <= closedEpochNs) {
             closeNs = calendar.findPhase(closeNs).endNs();
         }
         return findAuction(closeNs - 1).isPresent()
-                || rules.instruments().get(symbol).band().staticBasisPoints() != 0
                 || events.mayEndAuction(
                         symbol,
                         new Interval(

@@ -2,6 +2,8 @@ package io.holdfast.loadgen.check;
 
 import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.SessionProfile;
+import io.holdfast.protocol.TradingCalendar;
+import java.util.Optional;
 
 /** What the operator of a run knows about the venue, and brokers cannot observe. Times are on the brokers' clock. */
 public interface VenueEvents {
@@ -31,6 +33,13 @@ public interface VenueEvents {
         public boolean mayDelayResponses(SessionProfile session, Interval interval) {
             return session.readsSlowly();
         }
+    }
+
+    /** The operator has replaced the configured calendar with {@code calendar} at some time in {@code interval}. */
+    record CalendarChange(TradingCalendar calendar, Interval interval) {}
+
+    default Optional<CalendarChange> findCalendarChange() {
+        return Optional.empty();
     }
 
     /** Returns whether an operator's command may have cancelled an order of {@code firm} in {@code symbol} with the lifetime {@code interval}. */

@@ -15,7 +15,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -52,14 +52,20 @@ final class NassauFeedReader implements SoupBinTCPClientStatusListener, AutoClos
         return messages;
     }
 
-    /** Returns the first message since the login that has {@code templateId}, once there is one. */
-    DirectBuffer readFirstMessage(int templateId) {
+    /** Asserts the templates of the messages from the first one with {@code templateIds[0]} on, and returns the last of them. */
+    DirectBuffer expectMessages(Integer... templateIds) {
         MessageHeaderDecoder header = new MessageHeaderDecoder();
-        Predicate<DirectBuffer> hasTemplate = message -> header.wrap(message, 0).templateId() == templateId;
+        Supplier<List<DirectBuffer>> selection = () -> messages.stream()
+                .dropWhile(message -> header.wrap(message, 0).templateId() != templateIds[0])
+                .limit(templateIds.length)
+                .toList();
         receiveUntil(
-                "template " + templateId + " has arrived",
-                () -> messages.stream().anyMatch(hasTemplate));
-        return messages.stream().filter(hasTemplate).findFirst().orElseThrow();
+                templateIds.length + " messages have arrived",
+                () -> selection.get().size() == templateIds.length);
+        assertThat(selection.get())
+                .map(message -> header.wrap(message, 0).templateId())
+                .containsExactly(templateIds);
+        return selection.get().getLast();
     }
 
     void waitForDisconnect() {

@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.config.FeedEntry;
 import io.holdfast.marketdata.sbe.InstrumentDefinedDecoder;
+import io.holdfast.marketdata.sbe.OrderAddedDecoder;
+import io.holdfast.marketdata.sbe.OrderExecutedDecoder;
+import io.holdfast.marketdata.sbe.OrderRemovedDecoder;
 import io.holdfast.marketdata.sbe.TradeCancelledDecoder;
 import io.holdfast.protocol.TickTable;
 import io.holdfast.systemtests.clients.QuickFixJavaEngine;
@@ -92,7 +95,13 @@ class TradesTest {
             levels.waitForMessage("|279=2|269=2|278=" + tradeId + "|55=" + symbol + "|270=12|271=30|");
             assertThat(new TradeCancelledDecoder()
                             .wrapAndApplyHeader(
-                                    orders.readFirstMessage(TradeCancelledDecoder.TEMPLATE_ID),
+                                    orders.expectMessages(
+                                            OrderAddedDecoder.TEMPLATE_ID,
+                                            OrderAddedDecoder.TEMPLATE_ID,
+                                            OrderExecutedDecoder.TEMPLATE_ID,
+                                            OrderExecutedDecoder.TEMPLATE_ID,
+                                            OrderAddedDecoder.TEMPLATE_ID,
+                                            TradeCancelledDecoder.TEMPLATE_ID),
                                     0,
                                     new io.holdfast.marketdata.sbe.MessageHeaderDecoder())
                             .tradeId())
@@ -240,7 +249,10 @@ class TradesTest {
             broker.expectResponse(formatBuy("C", symbol, 1, "49.95"), "150=0");
             InstrumentDefinedDecoder definition = new InstrumentDefinedDecoder()
                     .wrapAndApplyHeader(
-                            orders.readFirstMessage(InstrumentDefinedDecoder.TEMPLATE_ID),
+                            orders.expectMessages(
+                                    OrderAddedDecoder.TEMPLATE_ID,
+                                    OrderRemovedDecoder.TEMPLATE_ID,
+                                    InstrumentDefinedDecoder.TEMPLATE_ID),
                             0,
                             new io.holdfast.marketdata.sbe.MessageHeaderDecoder());
             assertThat(definition.symbol()).isEqualTo(symbol);

@@ -96,6 +96,8 @@ class AuditAfterResetTest {
             }
         }
         cluster.waitUntilLoggedOut(session);
+        boolean isWriteRecorded =
+                !isGatewayKilled || cluster.findSession(session).backlogCount() == 0;
         try (FixClient buyer = new FixClient(session)) {
             buyer.logOnWithReset(cluster.getFixAddress(0));
         }
@@ -104,11 +106,8 @@ class AuditAfterResetTest {
         for (CommandRun audit : List.of(runAudit(), runAudit(closeDay()))) {
             List<String> seqNums = listFillSeqNums(audit.output().lines().toList());
             assertThat(seqNums).startsWith("6");
-            // The reset repeats the unconfirmed fill, which is a doubt only if the crash has lost the record of its
-            // delivery.
-            boolean isInDoubt =
-                    isGatewayKilled && seqNums.size() > 1 && audit.output().contains("may not have got");
-            audit.assertExitCode(isInDoubt ? 1 : 0);
+            // The reset repeats the unconfirmed fill, which is a doubt unless its first write was recorded.
+            audit.assertExitCode(isWriteRecorded || seqNums.size() == 1 ? 0 : 1);
         }
     }
 
