@@ -12,6 +12,12 @@ Found by models that tested overloads and the main job.
 
 **Cost:** The capacity is that of the quorum's slowest engine, less up to a fifth.
 
-**Open:** A restarted matcher can still take minutes to catch up under load. The simulation's followers are still cheaper than their leader, so the seeds rarely reach the throttle.
+**Elections:** A ratio of delays under 2 counted as equal, so a follower that was 9 s behind could win before one that was 5 s behind, and stay. `ApplyLead` times how far
+each peer's engine is ahead. A member that is over 200 ms behind another campaigns last. If only its log can win, it hands over before it serves, without a hysteresis.
+That costs it about 30 ms, beside its own lag.
 
-**Test:** `EntryProposerTest.keepsTheLagOfSlowerFollowersShortAndLeavesThemMostOfTheirRate` and `doesNotWaitForFollowersWhoseEnginesHang`.
+**Open:** A restarted matcher can still take minutes to catch up under load. The followers of `BacklogScenarioTest` have the leader's costs, but those of `OverloadScenarioTest` and the seeds
+are still cheaper. With equal costs, `keepsSheddingThroughALeaderFailure` has 12 pending notices, which were not traced; that class's other tests pass.
+
+**Test:** `EntryProposerTest.keepsTheLagOfSlowerFollowersShortAndLeavesThemMostOfTheirRate` and `doesNotWaitForFollowersWhoseEnginesHang`;
+`ElectionTest.electsTheFollowerThatHasAppliedMost` and `handsOverAtOnceIfOnlyALaggingFollowerCanWin`.

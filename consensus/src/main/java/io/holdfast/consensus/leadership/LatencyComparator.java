@@ -128,6 +128,7 @@ final class LatencyComparator {
         private int successorReachCount = Integer.MAX_VALUE;
         private long redialEndNs = Long.MIN_VALUE;
         private long overloadEndNs = Long.MIN_VALUE;
+        private long sharedSaturationEndNs = Long.MIN_VALUE;
 
         Comparison(MemberView peer) {
             this.peer = peer;
@@ -154,9 +155,7 @@ final class LatencyComparator {
             if (reachNs > 0 && !smallerReach.hasLasted(reachDelayNs, nowNs) && !hasPersistentMissingLink(nowNs)) {
                 reachNs = 0;
             }
-            long excessNs = sign
-                    * LatencyEstimate.computeExcessNs(
-                            replica.getLatency().getTotalNs(), replica.getLatencyNs(peer, nowNs));
+            long excessNs = sign * computeOwnExcessNs(nowNs);
             // Slow disks explain neither a missing link nor the latency of a leader whose own disk is fast.
             if (reachNs <= 0
                     && Math.min(
@@ -169,6 +168,22 @@ final class LatencyComparator {
                 hysteresisNs = Math.max(hysteresisNs, hysteresis.getMaxHysteresisNs());
             }
             excess.update(excessNs + reachNs > hysteresisNs && !replica.isResuming(nowNs), nowNs);
+        }
+
+        /** While both engines are saturated, both get the follower's apply delay, because it would inherit the leader's backlog. */
+        private long computeOwnExcessNs(long nowNs) {
+            LatencyEstimate own = replica.getLatency();
+            if (Math.min(own.getUtilizationPercent(), peer.getLatency().getUtilizationPercent()) >= SATURATED_PERCENT) {
+                sharedSaturationEndNs = nowNs + OVERLOAD_MEMORY_NS;
+            }
+            long ownNs = own.getTotalNs();
+            long peerNs = replica.getLatencyNs(peer, nowNs);
+            if (nowNs < sharedSaturationEndNs) {
+                long sharedNs = replica.isLeading() ? peer.getLatency().getApplyDelayNs() : own.getApplyDelayNs();
+                ownNs += sharedNs - own.getApplyDelayNs();
+                peerNs += sharedNs - peer.getLatency().getApplyDelayNs();
+            }
+            return LatencyEstimate.computeExcessNs(ownNs, peerNs);
         }
 
         /** Tells whether the leader's backlog comes from a load that would saturate the other member too. */

@@ -51,6 +51,11 @@ public final class LeadershipPolicy {
         if (target != null) {
             output.startTransfer(target.getIndex(), comparator.recordReplacement(target, nowNs), nowNs);
         }
+        // Only this replica's log may have been long enough to win. It serves nobody yet, so no hysteresis applies.
+        target = replica.isTransferring() || replica.isEstablished() ? null : selector.findFollowerFarAhead(nowNs);
+        if (target != null) {
+            output.startTransfer(target.getIndex(), TransferReason.APPLY_DELAY, nowNs);
+        }
     }
 
     /** Returns {@code targetIndex} if it can take over from this leader, or for NO_NODE the best follower. Otherwise returns NO_NODE. */
@@ -81,7 +86,17 @@ public final class LeadershipPolicy {
 
     /** Tells whether this replica would keep the leadership if it won an election. */
     public boolean isCompetitive(long nowNs) {
-        return comparator.isCompetitive(nowNs);
+        return comparator.isCompetitive(nowNs) && !isFarBehind(nowNs);
+    }
+
+    /** Tells whether another member would serve much sooner after an election. */
+    public boolean isFarBehind(long nowNs) {
+        for (MemberView peer : replica.getPeers()) {
+            if (selector.isFarAhead(peer, nowNs)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tells whether a decision waits for current Probes. */

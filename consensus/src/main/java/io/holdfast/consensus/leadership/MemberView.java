@@ -28,6 +28,9 @@ public interface MemberView {
 
     boolean isFitToLead();
 
+    /** Returns by how much time its state machine is ahead of this replica's, or 0. */
+    long getApplyLeadNs();
+
     long getSnapshotIndex();
 
     boolean isSnapshotDue();

@@ -23,6 +23,9 @@ public interface ReplicaView {
 
     boolean isLeading();
 
+    /** Tells whether this replica leads and has applied an entry of its own term. */
+    boolean isEstablished();
+
     boolean isLeaderBusy();
 
     boolean isTransferring();

@@ -64,6 +64,27 @@ final class SuccessorSelector {
         return best;
     }
 
+    /** Returns the best of the followers that would serve much sooner than this replica. */
+    @Nullable
+    MemberView findFollowerFarAhead(long nowNs) {
+        MemberView best = null;
+        for (MemberView peer : replica.getPeers()) {
+            if (isFarAhead(peer, nowNs) && peer.getClientCount() >= replica.getClientCount()) {
+                best = selectBetter(peer, best, nowNs);
+            }
+        }
+        return best;
+    }
+
+    /** Tells whether {@code peer} could succeed the leader, and has much less to apply than this replica. */
+    boolean isFarAhead(MemberView peer, long nowNs) {
+        return peer.getApplyLeadNs() > replica.getTiming().getStallTimeoutNs()
+                && peer.isReachable(nowNs)
+                && peer.getLeaderIndex() != peer.getIndex()
+                && !peer.isRecovering()
+                && !peer.isDiskStalled();
+    }
+
     private @Nullable MemberView selectBetter(MemberView peer, @Nullable MemberView best, long nowNs) {
         return isEligible(peer, nowNs) && (best == null || isBetter(peer, best)) ? peer : best;
     }

@@ -82,6 +82,9 @@ public final class LearnerLog implements Agent, LinkHandler {
     private int subscribedMember = ReplicatedLog.NO_NODE;
     private boolean isEngineBusy;
     private long snapshotDueSinceNs;
+    private long snapshotDuePeriod;
+    private int learnerIndex;
+    private int learnerCount = 1;
     private long verificationDeadlineNs = Long.MAX_VALUE;
 
     /** Recovers the log from disk, which blocks. The owner dials every voter with this handler. */
@@ -128,6 +131,12 @@ public final class LearnerLog implements Agent, LinkHandler {
     /** While {@code isBusy}, a learner that has once been current postpones each snapshot by up to a minute. */
     public void setEngineBusy(boolean isBusy) {
         isEngineBusy = isBusy;
+    }
+
+    /** Sets this learner's position among all. While they are busy, each starts its snapshots in another part of the minute. */
+    public void setSnapshotTurn(int learnerIndex, int learnerCount) {
+        this.learnerIndex = learnerIndex;
+        this.learnerCount = learnerCount;
     }
 
     /** Returns the latest monotonic time as of which every confirmable entry is applied, or {@link #NEVER}. */
@@ -260,10 +269,21 @@ public final class LearnerLog implements Agent, LinkHandler {
     }
 
     private boolean checkSnapshotTurn(long nowNs) {
+        long period = learnerCount == 1 ? 0 : computeSnapshotPeriod();
         if (!snapshots.isSnapshotDue()) {
             snapshotDueSinceNs = nowNs;
+            snapshotDuePeriod = period;
         }
-        return !isEngineBusy || getCurrentAsOfNs() == NEVER || nowNs - snapshotDueSinceNs >= MAX_SNAPSHOT_DELAY_NS;
+        return !isEngineBusy
+                || getCurrentAsOfNs() == NEVER
+                || period != snapshotDuePeriod
+                || nowNs - snapshotDueSinceNs >= MAX_SNAPSHOT_DELAY_NS;
+    }
+
+    /** Returns a number that changes at the start of this learner's turn. Learners have no links to each other, so their clocks decide. */
+    private long computeSnapshotPeriod() {
+        long offsetNs = MAX_SNAPSHOT_DELAY_NS * learnerIndex / learnerCount;
+        return Math.floorDiv(environment.getClock().getEpochNanos() - offsetNs, MAX_SNAPSHOT_DELAY_NS);
     }
 
     private void followSource(long nowNs) {

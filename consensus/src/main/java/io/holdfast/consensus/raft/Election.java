@@ -328,7 +328,8 @@ final class Election {
                     ? 0
                     : Math.min(replica.latency.majorityDelayNs, config.timing().getStallTimeoutNs() / 4);
             long delayNs = detector.getTimeoutNs() + Math.max(voteDelayNs, distanceNs);
-            fallbackDelayNs = delayNs + random.nextLong(2 * delayNs);
+            // A member that is far behind waits for the longest delay of the others.
+            fallbackDelayNs = (policy.isFarBehind(nowNs) ? 4 : 1) * delayNs + random.nextLong(2 * delayNs);
         }
         boolean isBest = isFitToLead;
         boolean isReportMissing = false;

@@ -83,6 +83,7 @@ final class LatencyMonitor {
         long commitIndex = replica.log.getCommitIndex();
         for (Peer peer : replica.peers) {
             commitIndex = Math.max(commitIndex, peer.isReachable(nowNs) ? peer.appliedIndex : 0);
+            peer.applyLead.updateIndexes(appliedIndex, peer.appliedIndex, nowNs);
         }
         if (appliedIndex != lastAppliedIndex) {
             lastAppliedIndex = appliedIndex;

@@ -67,6 +67,11 @@ final class LeadershipInput implements ReplicaView {
     }
 
     @Override
+    public boolean isEstablished() {
+        return leader.isEstablished();
+    }
+
+    @Override
     public boolean isLeaderBusy() {
         return replica.detector.isLeaderBusy();
     }

@@ -27,6 +27,7 @@ final class Peer implements MemberView, PeerStatus {
     final LogPosition required = new LogPosition();
     long term;
     long appliedIndex;
+    final ApplyLead applyLead = new ApplyLead();
 
     /** Negative for a release that does not send it. */
     long snapshotIndex;
@@ -265,6 +266,11 @@ final class Peer implements MemberView, PeerStatus {
     @Override
     public LogPosition getDurablePosition() {
         return durable;
+    }
+
+    @Override
+    public long getApplyLeadNs() {
+        return applyLead.getLeadNs();
     }
 
     @Override

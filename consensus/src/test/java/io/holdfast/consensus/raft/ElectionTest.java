@@ -8,6 +8,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,57 @@ class ElectionTest {
         cluster.waitForLeaderOtherThan(leader);
 
         assertThat(cluster.getLog(cluster.findLeader()).getTerm()).isEqualTo(term + 2);
+    }
+
+    /** All followers lag, by times whose ratio is below 2. */
+    @Test
+    void electsTheFollowerThatHasAppliedMost() {
+        for (int seed = 0; seed < 10; seed++) {
+            SimulatedCluster seeded = SimulatedCluster.startLoaded(seed, 5);
+            int oldLeader = seeded.findLeader();
+            int currentMember = seeded.findFollower(1 + seed % 4);
+            IntStream.range(0, 5)
+                    .filter(member -> member != oldLeader && member != currentMember)
+                    .forEach(member -> seeded.getStateMachine(member).isStuck = true);
+            seeded.runFor(300 * MS);
+            seeded.getStateMachine(currentMember).isStuck = true;
+            seeded.runFor(500 * MS);
+            seeded.setLoadIntervalNs(0);
+            seeded.runFor(20 * MS);
+
+            seeded.getNode(oldLeader).powerOff();
+
+            assertThat(waitForWinner(seeded, oldLeader)).as("seed %d", seed).isEqualTo(currentMember);
+        }
+    }
+
+    /** Only the lagging follower has the last entries. The other one lags too, by over half as much. */
+    @Test
+    void handsOverAtOnceIfOnlyALaggingFollowerCanWin() {
+        SimulatedCluster small = SimulatedCluster.startLoaded(1, 3);
+        int oldLeader = small.findLeader();
+        int laggingMember = small.findFollower(1);
+        int currentMember = small.findFollower(2);
+        small.getStateMachine(laggingMember).isStuck = true;
+        small.runFor(300 * MS);
+        small.getStateMachine(currentMember).isStuck = true;
+        small.runFor(500 * MS);
+        small.simulator.getNetwork().partition(small.getNode(oldLeader), small.getNode(currentMember));
+        small.runFor(5 * MS);
+
+        small.getNode(oldLeader).powerOff();
+
+        assertThat(waitForWinner(small, oldLeader)).isEqualTo(laggingMember);
+        small.runFor(100 * MS);
+        assertThat(small.getLog(currentMember).getLeaderIndex()).isEqualTo(currentMember);
+    }
+
+    /** The winner need not have applied an entry of its term. */
+    private static int waitForWinner(SimulatedCluster seeded, int oldLeader) {
+        IntPredicate hasWon =
+                member -> member != oldLeader && seeded.getLog(member).getLeaderIndex() == member;
+        seeded.waitUntil("an election", () -> IntStream.range(0, seeded.size).anyMatch(hasWon));
+        return IntStream.range(0, seeded.size).filter(hasWon).findFirst().orElseThrow();
     }
 
     private List<SimulatedNode> listFollowers(Predicate<RaftLog> condition) {

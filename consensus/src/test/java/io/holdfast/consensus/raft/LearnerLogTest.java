@@ -145,6 +145,23 @@ class LearnerLogTest {
     }
 
     @Test
+    void startsAPostponedSnapshotInItsOwnPartOfTheMinute() {
+        for (int learnerIndex = 0; learnerIndex < 3; learnerIndex++) {
+            startCluster(3);
+            learner.log.setSnapshotTurn(learnerIndex, /* learnerCount= */ 3);
+            learner.log.setEngineBusy(true);
+            cluster.runFor(500 * MS);
+            long firstIndex = learner.log.getSnapshotIndex();
+            cluster.runFor(500 * MS);
+            cluster.setLoadIntervalNs(0);
+
+            cluster.simulator.runUntil(() -> learner.log.getSnapshotIndex() > firstIndex, 61_000 * MS);
+
+            assertThat(cluster.getTrueTimeNs() / (1000 * MS) % 60).isEqualTo(20L * learnerIndex);
+        }
+    }
+
+    @Test
     void completesDownloadThatOutlastsSeveralSnapshotsOfItsSource() {
         startCluster(3);
         learner.node.kill();

@@ -118,6 +118,11 @@ public final class LearnerNode implements Agent {
                         sizes.snapshotBytesPerSecond()),
                 environment,
                 new ExpandingStateMachine(replicaDecorator.apply(replica)));
+        log.setSnapshotTurn(
+                (int) config.learners().stream()
+                        .filter(other -> other.id() < id)
+                        .count(),
+                config.learners().size());
         log.enablePreviews(options.threading().ringBytes() / 8);
         recordExchange = new RecordExchange(
                 environment,

@@ -29,6 +29,11 @@ public final class ConsensusAgent implements Agent {
     /** A saturated engine shows before its backlog counts as a delay of the leader. */
     private static final long RECENT_UTILIZATION_PERIOD_NS = 40_000_000;
 
+    /** A burst at an idle venue takes the leader's backlog past the hysteresis long before it shows in the recent utilization. */
+    private static final long BURST_UTILIZATION_PERIOD_NS = 2_000_000;
+
+    private static final int BURST_UTILIZATION_PERCENT = 90;
+
     private static final long MEAN_UTILIZATION_PERIOD_NS = 500_000_000;
 
     private final Environment environment;
@@ -41,6 +46,7 @@ public final class ConsensusAgent implements Agent {
     private final MetricSamplers samplers;
     private final ApplyBacklogTimer applyBacklog = new ApplyBacklogTimer();
     private final UtilizationMeter recentUtilization;
+    private final UtilizationMeter burstUtilization;
     private final UtilizationMeter meanUtilization;
     private final Shutdown shutdown;
     private final KnownGateways knownGateways;
@@ -79,6 +85,7 @@ public final class ConsensusAgent implements Agent {
         gatewayReader = commands.createReader(new GatewayEvents());
         liveness = new GatewayLiveness(config.gateways().size(), nowNs);
         recentUtilization = new UtilizationMeter(RECENT_UTILIZATION_PERIOD_NS, nowNs);
+        burstUtilization = new UtilizationMeter(BURST_UTILIZATION_PERIOD_NS, nowNs);
         meanUtilization = new UtilizationMeter(MEAN_UTILIZATION_PERIOD_NS, nowNs);
         stallDetector = new StallDetector(log, nowNs);
         samplers = LogMetrics.createSamplers(metrics, config.matchers().size(), log, liveness);
@@ -126,7 +133,11 @@ public final class ConsensusAgent implements Agent {
             stallDetector.pollLog(nowNs);
             recentUtilization.addSample(engine.getBusyNs(), nowNs);
             meanUtilization.addSample(engine.getBusyNs(), nowNs);
-            log.setUtilizationPercent(recentUtilization.getPercent());
+            burstUtilization.addSample(engine.getBusyNs(), nowNs);
+            log.setUtilizationPercent(
+                    burstUtilization.getPercent() >= BURST_UTILIZATION_PERCENT
+                            ? burstUtilization.getPercent()
+                            : recentUtilization.getPercent());
             engine.publishStatus(LogStatus.sampleLog(
                     log,
                     proposer.extendBacklogNs(applyBacklog.getBacklogNs(nowNs), nowNs),
