@@ -13,9 +13,12 @@ A batch that the gateway reads back from its journal carries its stream position
 
 A compaction's rename must be durable before the next copy is confirmed, also if the holder has restarted in between. So each process syncs the directory at its first write.
 
+A matcher's copies treat what the data directory leaves of the disk budget like the file system's free space, and take at most half. Subtracting them from the budget
+instead would count an outage's backlog twice, and could suspend a firm for it.
+
 **Not done:** A Logon still waits for the uncommitted copies of other sessions. Only an outage leaves many of those. No file is compacted while over 32 MiB are
 uncommitted, because its writes wait for the copy. After an outage of 5 s under a continuing flood, the journal so reached 418 MB. Segment files would end that.
 
-**Test:** `CopyCompactionTest` and `RecordStreamTest.dropsTheCommittedEntriesOfAStandingBacklogAndKeepsTheOthers`.
+**Test:** `CopyCompactionTest`, with the expected failure for a large backlog, and `RecordStreamTest.dropsTheCommittedEntriesOfAStandingBacklogAndKeepsTheOthers`.
 
 **Cost:** Up to half as many bytes written again. A compaction delays the file's next write by a copy of up to 32 MiB.

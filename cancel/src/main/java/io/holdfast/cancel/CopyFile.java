@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -28,12 +29,14 @@ final class CopyFile {
     final String path;
 
     private final Disk disk;
+    private final LongSupplier freeBudgetBytes;
     private final ByteBuffer chunk = ChunkFile.allocateBuffer(ChunkFile.HEADER_LENGTH + CopyStore.MAX_BATCH_LENGTH);
 
     /** A power loss would bring back the file from before a compaction, also from one by the previous process. */
     private boolean mayRenameBeUnsynced = true;
 
-    CopyFile(Disk disk, int gatewayIndex) {
+    CopyFile(Disk disk, int gatewayIndex, LongSupplier freeBudgetBytes) {
+        this.freeBudgetBytes = freeBudgetBytes;
         this.disk = disk;
         path = DIRECTORY + "/gateway-" + gatewayIndex + ".v" + FORMAT_VERSION;
     }
@@ -64,7 +67,7 @@ final class CopyFile {
     /** Writes one chunk for each of {@code batches} durably, and returns the offset at which they end. */
     long writeBatches(long offset, List<byte[]> batches, int gatewayCount) {
         // The files of all gateways together take at most half of the space that would be free without them.
-        if (offset >= disk.getUsableBytes() / gatewayCount) {
+        if (offset >= Math.min(disk.getUsableBytes(), freeBudgetBytes.getAsLong()) / gatewayCount) {
             throw new UncheckedIOException(new IOException("the file has reached its share of the disk"));
         }
         long endOffset;

@@ -51,6 +51,8 @@ public final class CopyStore {
     private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
+    private volatile long freeBudgetBytes = Long.MAX_VALUE;
+
     /** Takes over the copies that an earlier process left on the disk. */
     public CopyStore(Environment environment, int gatewayCount, LeaderChannel leader) {
         this.environment = environment;
@@ -60,6 +62,11 @@ public final class CopyStore {
         for (int gatewayIndex : CopyFile.listGatewayIndexes(environment.getDisk())) {
             activateForwarder(gatewayIndex, CopyFile::getSize);
         }
+    }
+
+    /** Sets what the node's data directory leaves of its disk budget. The copies treat that like the file system's free space. */
+    public void setFreeBudgetBytes(long byteCount) {
+        freeBudgetBytes = byteCount;
     }
 
     /** Handles a HeldCopies from the gateway at {@code link}, and answers it once its requests are durable. */
@@ -152,7 +159,7 @@ public final class CopyStore {
 
     private CopyForwarder activateForwarder(int gatewayIndex, ToLongFunction<CopyFile> getInitialSize) {
         CopyForwarder forwarder = forwardersByGateway.computeIfAbsent(gatewayIndex, (int index) -> {
-            CopyFile file = new CopyFile(environment.getDisk(), index);
+            CopyFile file = new CopyFile(environment.getDisk(), index, () -> freeBudgetBytes);
             long nowNs = environment.getClock().getNanoTime();
             CopySpool spool = new CopySpool(file, getInitialSize.applyAsLong(file), worker, gatewayCount, nowNs);
             return new CopyForwarder(spool, index, nowNs);

@@ -224,6 +224,7 @@ final class EngineAgent implements Agent {
                 liveness,
                 this::mayCauseReports,
                 () -> log.getStatus().leaderIndex());
+        budgetMonitor.setFreeDiskListener(heldCopies::setFreeBudgetBytes);
         matcherLinks.addService(heldCopies, CommitHeldCopiesDecoder.class, HeldCopiesCommittedDecoder.class);
         Consumer<GatewaySet> setGateways = gateways -> {
             connections.knownGateways().mergeWith(gateways);

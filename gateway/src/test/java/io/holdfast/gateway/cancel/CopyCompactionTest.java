@@ -17,6 +17,7 @@ import io.holdfast.protocol.sbe.HeldCopiesCommittedEncoder;
 import io.holdfast.protocol.sbe.HeldCopiesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.testsupport.KnownIssue;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +86,32 @@ class CopyCompactionTest implements LeaderChannel {
 
         assertThat(forwardedNumbers.getFirst()).isBetween(BATCH_COUNT / 2, BATCH_COUNT - LAG_COUNT + 1);
         assertThat(forwardedNumbers).isEqualTo(listNumbers(forwardedNumbers.getFirst(), BATCH_COUNT));
+    }
+
+    /** The file's writes would wait for the copy of the rest. */
+    @Test
+    void compactsAFileWhoseLargeBacklogIsAnEighthOfIt() {
+        long keptBytes = 50L * 1024 * 1024;
+
+        KnownIssue.expectFailure(
+                "the compaction is due",
+                () -> assertThat(FileCompaction.isDue(7 * keptBytes, keptBytes))
+                        .as("the compaction is due")
+                        .isTrue());
+    }
+
+    @Test
+    void storesCopiesOnlyWithinWhatTheDiskBudgetLeaves() {
+        store.setFreeBudgetBytes(3L * BATCH_LENGTH);
+        sendBatches(/* incarnation= */ 1, 1, 10);
+
+        assertThat(node.getDisk().getFileSize(PATH)).isBetween(3L * BATCH_LENGTH, 4L * BATCH_LENGTH);
+
+        store.setFreeBudgetBytes(Long.MAX_VALUE);
+        simulator.runFor(200 * MILLISECOND_NS);
+        forwardCopies();
+
+        assertThat(forwardedNumbers).isEqualTo(listNumbers(1, 10));
     }
 
     /** The gateway has lost its disk, so its new positions say nothing about the copies of its previous process. */

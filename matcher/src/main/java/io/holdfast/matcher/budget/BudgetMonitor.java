@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -95,6 +96,11 @@ public final class BudgetMonitor {
             engine.setDiskBudget(diskBytes);
             members.publishOwnBudget(new StorageSize(Math.min(memoryBudgetBytes, maxStateBytes), diskBytes));
         });
+    }
+
+    /** {@code listener} gets what the data directory leaves of this matcher's disk budget, once a second. */
+    public void setFreeDiskListener(LongConsumer listener) {
+        diskProbe.setFreeBytesListener(listener);
     }
 
     /** Returns the handler of the peers' MatcherBudget messages. */

@@ -23,12 +23,18 @@ final class DiskBudgetProbe implements Worker.Task {
     private long nextProbeNs = Long.MIN_VALUE;
     private boolean isRunning;
     private long budgetBytes = Long.MAX_VALUE;
+    private long usedBytes;
+    private LongConsumer freeBytesListener = _ -> {};
 
     DiskBudgetProbe(Environment environment, HostShare share, LongConsumer onMeasured) {
         this.disk = environment.getDisk();
         this.worker = environment.createWorker("disk-budget");
         this.share = share;
         this.onMeasured = onMeasured;
+    }
+
+    void setFreeBytesListener(LongConsumer listener) {
+        freeBytesListener = listener;
     }
 
     void pollTimer(long nowNs) {
@@ -43,6 +49,7 @@ final class DiskBudgetProbe implements Worker.Task {
     public void run() {
         try {
             budgetBytes = share.measureDiskBudget(disk);
+            usedBytes = disk.getUsedBytes();
         } catch (UncheckedIOException e) {
             LOG.debug("cannot measure the disk budget, which stays at {} bytes", budgetBytes, e);
         }
@@ -52,5 +59,6 @@ final class DiskBudgetProbe implements Worker.Task {
     public void onComplete() {
         isRunning = false;
         onMeasured.accept(budgetBytes);
+        freeBytesListener.accept(budgetBytes - usedBytes);
     }
 }

@@ -49,6 +49,11 @@ public final class HeldCopyService implements LinkHandler, LeaderChannel {
         store.doWork(nowNs);
     }
 
+    /** See {@link CopyStore#setFreeBudgetBytes}. */
+    public void setFreeBudgetBytes(long byteCount) {
+        store.setFreeBudgetBytes(byteCount);
+    }
+
     public boolean isCommittingCopies() {
         return committer.isCommittingCopies();
     }
