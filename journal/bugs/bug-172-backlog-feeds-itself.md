@@ -10,4 +10,7 @@
 
 **Test:** `BacklogScenarioTest.servesALightFirmBesideAFloodOfCancelsOrReplaces` and `respondsToALightFirmInTimeThroughAnOutageDuringAFlood`.
 
+**Open:** Refusals outlast an outage by more than half of its length near the capacity, because each refused replace and held cancel must still be applied.
+`acceptsReplacesAgainWithinHalfOfAnOutagesLength` has the expected failure.
+
 **Cost:** A firm whose cancels and replaces exceed its share waits in its socket. Each cancel and replace updates two counters twice.

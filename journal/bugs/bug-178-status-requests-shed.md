@@ -12,10 +12,16 @@ until 1.8 s while the leader commits promptly. No request with 43=Y or 97=Y is s
 
 **What failed:** The first fix ignored that the firm was already being shed, and `OverloadReportingTest` failed in two of three runs, probably because the flood's rejects paused.
 
-**What remains:** A request that would wait for over 1.4 s is still refused, so more outstanding requests than 1.4 s of the engine's rate get 380=4. An answer that takes
-over 0.4 s after such a wait still follows its reject.
+**Second fix:** If a session waits only for status requests, a transmitted one is not refused while the leader commits or applies, and an untransmitted one waits for 1.7 s.
+A burst also [moved the leadership](bug-183-burst-moves-leadership.md), whose stall then refused the rest.
+
+**Rejected:** Replacing the late answer by a gap fill. It is a committed report with its own number, so a resend and the audit trail would contradict the connection.
+
+**What remains:** Responses keep their requests' order. So a status request is still refused at 1.8 s, and then answered, if an order or cancel behind it needs its notice.
+`StatusBurstScenarioTest` has the expected failure.
 
 **Test:** `StatusBurstScenarioTest.refusesNoStatusRequestThatCanBeAnsweredInTimeWhileNoOrderIsShed` and `shedsNoStatusRequestThatMayBeARepeat`, and
-`LateResponderTest.givesATransmittedStatusRequestOnlyItsAnswerWhileTheLeaderCommits`.
+`LateResponderTest.givesATransmittedStatusRequestOnlyItsAnswerWhileTheLeaderCommits`. For the second fix,
+`StatusBurstScenarioTest.givesAStatusRequestThatTheMatchersHaveNoRejectBeforeItsAnswer` and `ManyBrokersScenarioTest.givesEachOfNineOutstandingStatusRequestsOnlyItsAnswer`.
 
-**Cost:** The late responses behind such a transmitted request can leave up to 0.4 s later.
+**Cost:** The late responses behind such a transmitted request can leave up to 0.4 s later. An answer that takes over 2 s has no reject before it.

@@ -809,6 +809,8 @@
     <field name="isOverloaded" id="41" type="Flag" sinceVersion="5"
            description="From the leader: requests keep arriving faster than this engine applies them"/>
     <field name="closeExecId" id="50" type="int64" sinceVersion="5" description="The last ExecID before the last close, or 0"/>
+    <field name="hasHistoryOnDisk" id="60" type="Flag" sinceVersion="6"
+           description="A request can make this engine wait for a read of the order history"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

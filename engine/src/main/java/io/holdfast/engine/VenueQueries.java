@@ -185,6 +185,11 @@ public final class VenueQueries {
         return getState().matching.getHistory().getRecordCount();
     }
 
+    /** Tells whether a request can have to wait for a read of the order history. */
+    public boolean hasHistoryOnDisk() {
+        return !getState().store.isAllInMemory() && getEvictedOrderCount() > 0;
+    }
+
     /** Returns how many disk reads the requests have caused since the state was loaded. */
     public long getHistoryReadCount() {
         return getState().storedHistory.getRequestReadCount();

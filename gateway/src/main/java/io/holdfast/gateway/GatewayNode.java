@@ -250,6 +250,7 @@ public final class GatewayNode implements Agent {
     public int doWork(long nowNs) {
         int workCount = transport.doWork(nowNs);
         directory.getLimits().setFirmWorkRate(client.getFirmWorkRate(), client.getLeaderlessNs());
+        directory.getLimits().setHistoryOnDisk(client.hasHistoryOnDisk());
         directory.getLimits().updateShedding(client.acceptsResponseBlocks(), client.getCommittingNs(), nowNs);
         directory.getLimits().updateRestrictions(records.getUnreservedBytes(), client.getLeaderlessNs(), nowNs);
         directory.getLimits().setRecordPositions(records.getCommittedPosition(), records.getEndPosition());

@@ -55,6 +55,9 @@ public final class Deadlines {
     /** It replaces {@link #RESPONSE_DEADLINE_NS} while the leader commits promptly. */
     public static final long BACKLOG_RESPONSE_DEADLINE_NS = 1400 * MILLISECOND_NS;
 
+    /** The same for an untransmitted status request of a session that waits for nothing else. The rest is for its commit. */
+    public static final long QUEUED_STATUS_DEADLINE_NS = 1700 * MILLISECOND_NS;
+
     /** The same for a transmitted status request, whose answer would follow its reject. */
     public static final long TRANSMITTED_STATUS_DEADLINE_NS = 1800 * MILLISECOND_NS;
 

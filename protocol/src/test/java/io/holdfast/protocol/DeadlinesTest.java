@@ -44,6 +44,13 @@ class DeadlinesTest {
     }
 
     @Test
+    void statusRequestIsTransmittedOnlyWhileItsAnswerCanComeInTime() {
+        assertThat(Deadlines.QUEUED_STATUS_DEADLINE_NS)
+                .isStrictlyBetween(Deadlines.BACKLOG_RESPONSE_DEADLINE_NS, Deadlines.TRANSMITTED_STATUS_DEADLINE_NS);
+        assertThat(Deadlines.TRANSMITTED_STATUS_DEADLINE_NS).isLessThan(Deadlines.MAX_RESPONSE_TIME_NS);
+    }
+
+    @Test
     void connectionStaysOpenUntilItsRequestsHaveLateResponses() {
         assertThat(Deadlines.ORDER_LOOKUP_TIMEOUT_NS)
                 .isStrictlyBetween(Deadlines.RESPONSE_DEADLINE_NS, Deadlines.UNANSWERED_INPUT_TIMEOUT_NS);

@@ -24,6 +24,7 @@ final class ApplyCost {
     private final Simulator simulator;
     private final SimulatedNode node;
     private double leaderRequestNs;
+    private double followerShare = FOLLOWER_SHARE;
     private long entryIndex;
     private long entryEndNs;
     private long stepStartNs;
@@ -37,6 +38,10 @@ final class ApplyCost {
         leaderRequestNs = requestNs;
     }
 
+    void useLeaderCostInEveryRole() {
+        followerShare = 1;
+    }
+
     /** Tells whether the time for the entry at {@code index} has passed. */
     boolean pollEntry(long index, DirectBuffer buffer, int offset, int length, boolean isLeader) {
         if (leaderRequestNs == 0) {
@@ -46,7 +51,7 @@ final class ApplyCost {
         if (index != entryIndex) {
             entryIndex = index;
             entryEndNs = nowNs
-                    + Math.round(countWork(buffer, offset, length) * leaderRequestNs * (isLeader ? 1 : FOLLOWER_SHARE));
+                    + Math.round(countWork(buffer, offset, length) * leaderRequestNs * (isLeader ? 1 : followerShare));
         }
         if (nowNs < entryEndNs && nowNs != stepStartNs) {
             stepStartNs = nowNs;

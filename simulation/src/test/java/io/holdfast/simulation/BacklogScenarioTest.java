@@ -138,8 +138,26 @@ class BacklogScenarioTest {
                 () -> assertThat(heavy.maxOutcomeNs).as("the longest wait").isLessThan(MAX_WAIT_NS));
     }
 
+    /** The outage's refused replaces take the matchers as long as executed ones, and the load leaves them a quarter of their time. */
+    @Test
+    void acceptsReplacesAgainWithinHalfOfAnOutagesLength() {
+        limitCapacity();
+        venue.pauseMatchers();
+        offerLoad("G", CAPACITY * 3 / 4, /* durationS= */ 4);
+        venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
+        offerLoad("G", CAPACITY * 3 / 4, /* durationS= */ 2);
+        int refusedCount = heavy.refusedCount;
+
+        offerLoad("G", CAPACITY * 3 / 4, /* durationS= */ 2);
+        waitForOutcomes();
+
+        KnownIssue.expectFailure(
+                "the refusals",
+                () -> assertThat(heavy.refusedCount).as("the refusals").isEqualTo(refusedCount));
+    }
+
     private void limitCapacity() {
-        venue.cluster.matchers.forEach(matcher -> matcher.setApplyCost(1e9 / CAPACITY));
+        venue.cluster.matchers.forEach(matcher -> matcher.setUniformApplyCost(1e9 / CAPACITY));
     }
 
     /** The heavy firm replaces X, or cancels an unknown order. The light one enters and cancels 20 orders a second. */

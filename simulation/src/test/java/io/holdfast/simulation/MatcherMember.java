@@ -42,6 +42,12 @@ final class MatcherMember extends ClusterMember implements LogFactory {
         applyCost.setLeaderRequestNs(leaderRequestNs);
     }
 
+    /** Like {@link #setApplyCost}, and a follower is no faster. */
+    void setUniformApplyCost(double requestNs) {
+        applyCost.setLeaderRequestNs(requestNs);
+        applyCost.useLeaderCostInEveryRole();
+    }
+
     ReplicatedLog getLog() {
         return log;
     }

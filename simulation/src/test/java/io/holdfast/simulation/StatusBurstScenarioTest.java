@@ -3,7 +3,9 @@ package io.holdfast.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,6 +44,62 @@ class StatusBurstScenarioTest {
         assertThat(venue.broker.listMessages("150=I").size()
                         + other.listMessages("150=I").size())
                 .isEqualTo(2 * 200 * 15);
+    }
+
+    /** One window of requests takes the engines over 2 s, and they apply several entries a second. */
+    @Test
+    void givesAStatusRequestThatTheMatchersHaveNoRejectBeforeItsAnswer() {
+        assertThat(countRepeatedResponses("H", "11=X|55=SYM0|54=1")).isZero();
+    }
+
+    /** The responses keep the order of their requests, and an order needs its pending notice within 2 s. */
+    @Test
+    void givesAStatusRequestOneResponseAlthoughAnOrderWaitsBehindIt() {
+        int repeatedCount = countRepeatedResponses("D", "11=LAST|55=SYM0|54=1|38=1|40=2|44=1");
+
+        KnownIssue.expectFailure(
+                "the second responses",
+                () -> assertThat(repeatedCount).as("the second responses").isZero());
+    }
+
+    private int countRepeatedResponses(String lastMsgType, String lastFields) {
+        venue.cluster.matchers.forEach(matcher -> matcher.setUniformApplyCost(350_000));
+        for (int step = 0; step < 10; step++) {
+            for (int index = 0; index < 650; index++) {
+                venue.broker.queueMessage("H", "11=X|55=SYM0|54=1|790=" + venue.broker.getNextSeqNum());
+            }
+            venue.broker.flushOutput();
+            venue.runForMs(2);
+        }
+        venue.broker.sendMessage(lastMsgType, lastFields);
+        venue.runForMs(4000);
+        List<String> references = Stream.concat(
+                        venue.broker.listMessages("150=I").stream(), venue.broker.listMessages("380=4").stream())
+                .flatMap(response -> REQUEST_REFERENCE.matcher(response).results())
+                .map(reference -> reference.group(1))
+                .toList();
+        assertThat(Set.copyOf(references)).hasSizeGreaterThanOrEqualTo(10 * 650);
+        return references.size() - Set.copyOf(references).size();
+    }
+
+    /** A leader also delivers the reports, so its engine is slower than its followers', and a successor's would be too. */
+    @Test
+    void keepsTheLeaderThroughABurstAtAnIdleVenue() {
+        venue.cluster.matchers.forEach(matcher -> matcher.setApplyCost(400_000));
+        MatcherMember leader = venue.cluster.findLeader().orElseThrow();
+        long term = leader.getLog().getTerm();
+
+        for (int step = 0; step < 10; step++) {
+            for (int index = 0; index < 100; index++) {
+                venue.broker.queueMessage("H", "11=X|55=SYM0|54=1");
+            }
+            venue.broker.flushOutput();
+            venue.runForMs(1);
+        }
+        venue.runForMs(1000);
+
+        assertThat(venue.broker.listMessages("150=I")).hasSize(1000);
+        assertThat(leader.getLog().getTerm()).isEqualTo(term);
     }
 
     @Test

@@ -162,6 +162,10 @@ public final class ReportStore {
         return Locator.getPosition(locator) >= Math.max(tail.getStartPosition(), restoredPosition);
     }
 
+    public boolean isAllInMemory() {
+        return Math.max(tail.getStartPosition(), restoredPosition) == 0;
+    }
+
     /** Copies a message for which {@link #isInMemory} holds. */
     public void copyMessage(long locator, MutableDirectBuffer target, int offset) {
         tail.getBytes(

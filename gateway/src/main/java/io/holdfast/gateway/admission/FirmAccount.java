@@ -44,6 +44,7 @@ public final class FirmAccount {
     private static final long HISTORY_REPORT_NS = 1_000_000L;
 
     private final VenueLimits limits;
+    private final FirmWindow window;
     private final TokenBucket work = new TokenBucket(BURST_NS);
     private final TokenBucket sweepReports = new TokenBucket(SECOND_NS);
     private final TokenBucket historyReads = new TokenBucket(SECOND_NS);
@@ -66,6 +67,11 @@ public final class FirmAccount {
 
     public FirmAccount(VenueLimits limits) {
         this.limits = limits;
+        window = new FirmWindow(limits);
+    }
+
+    public FirmWindow getWindow() {
+        return window;
     }
 
     public void addDropCopies(int count) {
@@ -139,6 +145,7 @@ public final class FirmAccount {
     }
 
     public void onHistoryRead(long nowNs) {
+        window.onHistoryRead(nowNs);
         historyReads.takeTime(HISTORY_READ_NS * getSpreadPercent(nowNs) / 100, nowNs);
         historyReads.limitOverdraft(SECOND_NS, nowNs);
     }

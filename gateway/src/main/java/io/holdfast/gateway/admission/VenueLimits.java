@@ -15,6 +15,7 @@ public final class VenueLimits {
     int firmWorkRate;
 
     boolean isSheddingSupported;
+    boolean hasHistoryOnDisk;
 
     /** The total time for which a leader has been committing. */
     long committingClockNs;
@@ -50,6 +51,11 @@ public final class VenueLimits {
         isSheddingSupported = isSupported;
         committingClockNs += Math.clamp(nowNs - lastUpdateNs, 0, committingNs);
         lastUpdateNs = nowNs;
+    }
+
+    /** See {@link FirmWindow}. */
+    public void setHistoryOnDisk(boolean hasHistoryOnDisk) {
+        this.hasHistoryOnDisk = hasHistoryOnDisk;
     }
 
     public void setHeavyFirmsEndNs(long endNs) {

@@ -102,6 +102,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long registrationIndex;
     private int windowBytes;
     private boolean isLimitedToRecords;
+    private boolean hasHistoryOnDisk;
     private int activeVersion = ClusterVersion.MIN_SERVED;
     private long sequenceLease;
     private long dayStartNs;
@@ -200,6 +201,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return leader == null ? 0 : leader.firmWorkRate;
     }
 
+    /** Tells whether a request could make the last leader wait for a read of the order history. */
+    public boolean hasHistoryOnDisk() {
+        return hasHistoryOnDisk;
+    }
+
     public int getMaxInFlightCount() {
         return maxInFlightCount;
     }
@@ -230,9 +236,18 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     /** Tells whether a leader commits, with a majority and disks so fast that an outcome would overtake a late response. */
     public boolean isCommittingPromptly() {
+        return leader != null && getStallNs() < Deadlines.MIN_LEADER_WAIT_NS && hasPromptRounds();
+    }
+
+    /** Tells whether a leader commits, or its engine is still busy with committed entries. Either shows that a majority runs. */
+    public boolean isLeaderApplying() {
         return leader != null
-                && getStallNs() < Deadlines.MIN_LEADER_WAIT_NS
-                && admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
+                && getStallNs() < (leader.applyBacklogNs > 0 ? Deadlines.MIN_OUTAGE_NS : Deadlines.MIN_LEADER_WAIT_NS);
+    }
+
+    /** Tells whether the disks and links add little to the leader's apply backlog. */
+    public boolean hasPromptRounds() {
+        return admissionWindow.getBaseRoundNs() < MAX_PROMPT_COMMIT_NS;
     }
 
     /** The leader compares these requests with the committed ones to detect an overload. */
@@ -617,6 +632,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         isLimitedToRecords = current.windowBytes == Messages.RECORDS_ONLY_WINDOW_BYTES;
         windowBytes = isLimitedToRecords ? windowBytes : current.windowBytes;
         sequenceLease = current.sequenceLease;
+        hasHistoryOnDisk = current.hasHistoryOnDisk;
         leaderDirectoryVersion = current.directoryVersion;
         if (current.incarnation == incarnation) {
             confirmRegistration(current.clientEpoch);

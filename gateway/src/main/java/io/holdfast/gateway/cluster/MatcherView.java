@@ -34,6 +34,7 @@ final class MatcherView {
     int firmWorkRate;
     long applyBacklogNs;
     boolean isOverloaded;
+    boolean hasHistoryOnDisk;
     long directoryVersion;
     long sequenceLease;
 
@@ -80,6 +81,7 @@ final class MatcherView {
         firmWorkRate = status.firmWorkRate();
         applyBacklogNs = Math.max(0, status.applyBacklogUs()) * 1000L;
         isOverloaded = status.isOverloaded() == Flag.TRUE;
+        hasHistoryOnDisk = status.hasHistoryOnDisk() == Flag.TRUE;
         directoryVersion = status.directoryVersion();
         sequenceLease = status.sequenceLease();
         echoedTimeNs = status.echoedTimeNs();

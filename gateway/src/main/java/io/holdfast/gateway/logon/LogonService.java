@@ -55,6 +55,9 @@ public final class LogonService {
     private static final Logger LOG = LoggerFactory.getLogger(LogonService.class);
     private static final long COMMIT_TIMEOUT_NS = 2_000_000_000L;
 
+    /** How long a Logon waits behind others that are being accepted. With its commit, that is a stock engine's logon timeout. */
+    private static final long MAX_QUEUE_WAIT_NS = 7_500_000_000L;
+
     /** How long a second Logon waits for the end of the first connection, which its broker may just have closed. */
     private static final long DUPLICATE_TIMEOUT_NS = 250_000_000L;
 
@@ -98,6 +101,7 @@ public final class LogonService {
     private final long firstLogonId;
     private long lastLogonId;
     private long lastScanNs;
+    private long lastAcceptedNs = Long.MIN_VALUE;
     private int inFlightCount;
     private int loggedRefusalCount;
 
@@ -185,12 +189,16 @@ public final class LogonService {
 
     /** Submits the Logons that are ready, within the cluster client's window. */
     public void transmitLogons() {
-        while (!transmitQueue.isEmpty() && inFlightCount < MAX_LOGONS_IN_FLIGHT && client.hasWindow()) {
-            PendingLogon.Claim claim = transmitQueue.element().claim;
-            if (claim != null && client.isSessionBlocked(claim.entry().getSessionId())) {
-                return;
-            }
+        int blockedCount = 0;
+        while (transmitQueue.size() > blockedCount && inFlightCount < MAX_LOGONS_IN_FLIGHT && client.hasWindow()) {
             PendingLogon pending = transmitQueue.remove();
+            if (!pending.done
+                    && pending.claim != null
+                    && client.isSessionBlocked(pending.claim.entry().getSessionId())) {
+                transmitQueue.add(pending);
+                blockedCount++;
+                continue;
+            }
             // A connection that waited in the backlog of a paused gateway is usually closed by now.
             pending.socket.onReadable();
             refuseIfRevoked(pending);
@@ -214,6 +222,7 @@ public final class LogonService {
             }
         } else if (isAccepted && entry.claimEpoch(state.sessionEpoch())) {
             removePending(pending);
+            lastAcceptedNs = clock.getNowNs();
             LOG.info(
                     "{} logged on from {}: epoch={} seq_num={} reply_seq_num={} reset={}",
                     entry.getDefinition().senderCompId(),
@@ -341,12 +350,30 @@ public final class LogonService {
         pending.received = true;
         pending.receivedNs = clock.getNowNs();
         pending.deadlineNs = pending.receivedNs + COMMIT_TIMEOUT_NS;
+        pending.queueDeadlineNs = pending.receivedNs + MAX_QUEUE_WAIT_NS;
+    }
+
+    /**
+     * Restarts the timeouts of a Logon that waits only for those before it. In a storm, each one would otherwise be submitted
+     * just before its timeout, and hardly any would complete.
+     */
+    private void extendQueueWait(PendingLogon pending, long nowNs) {
+        if (pending.logonId == 0 || pending.wasSubmitted) {
+            return;
+        }
+        if (nowNs - pending.queueDeadlineNs >= 0) {
+            pending.deadlineNs = nowNs;
+        } else if (lastAcceptedNs > pending.receivedNs) {
+            pending.receivedNs = lastAcceptedNs;
+            pending.deadlineNs = lastAcceptedNs + COMMIT_TIMEOUT_NS;
+        }
     }
 
     private void continueLogon(PendingLogon pending, long nowNs) {
         if (pending.done) {
             return;
         }
+        extendQueueWait(pending, nowNs);
         if (nowNs - pending.deadlineNs >= 0) {
             refuseLogon(pending, pending.received ? DisconnectReason.NO_MAJORITY : DisconnectReason.LOGON_TIMEOUT);
         } else if (pending.unverifiedLogon != null) {
@@ -487,6 +514,7 @@ public final class LogonService {
                 .directoryVersion(pending.directoryVersion)
                 .reset(Messages.toFlag(claim.request().reset()));
         pending.requestNumber = client.submit(request, 0, HEADER_LENGTH + logon.encodedLength());
+        pending.wasSubmitted = true;
         inFlightCount++;
     }
 

@@ -21,7 +21,12 @@ final class PendingLogon implements SocketListener {
     /** When the current wait ends: for the Logon, and after that for its commit. */
     long deadlineNs;
 
+    /** When it stops waiting for its first submission. */
+    long queueDeadlineNs;
+
+    /** When the Logon arrived, or when the last one before it in the queue was accepted. */
     long receivedNs;
+
     boolean received;
 
     /** The Logon's bytes while they wait for the session directory. */
@@ -49,6 +54,7 @@ final class PendingLogon implements SocketListener {
     boolean awaitsHandover = true;
     boolean awaitsHeldRequests = true;
     boolean isRetried;
+    boolean wasSubmitted;
     boolean done;
 
     private final LogonService service;

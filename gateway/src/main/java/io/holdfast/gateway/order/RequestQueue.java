@@ -30,6 +30,7 @@ public final class RequestQueue {
     private long urgentEndPosition;
     private int untransmittedCancelCount;
     private int untransmittedOrderCount;
+    private int nonStatusCount;
     private int untransmittedAmendmentBytes;
 
     /** The queue counts against {@code budget} until {@link #releaseBudget}. */
@@ -68,6 +69,7 @@ public final class RequestQueue {
         getBuffer().putShort(offset + LENGTH_OFFSET, (short) length);
         getBuffer().putByte(offset + IS_EXCESS_OFFSET, (byte) (isExcess ? 1 : 0));
         countUntransmitted(offset, 1);
+        nonStatusCount += isStatus(offset) ? 0 : 1;
         entries.commit(ENTRY_HEADER_LENGTH + length);
     }
 
@@ -121,8 +123,16 @@ public final class RequestQueue {
 
     /** Tells whether the oldest request is an OrderStatusRequest that a matcher may have seen. */
     public boolean isHeadTransmittedStatus() {
-        return getHeadRequestNumber() > 0
-                && getBuffer().getByte(getHeadOffset() + REQUEST_TYPE_OFFSET) == RequestType.STATUS.value();
+        return getHeadRequestNumber() > 0 && isStatus(entries.getHeadOffset());
+    }
+
+    public boolean hasOnlyStatusRequests() {
+        return nonStatusCount == 0;
+    }
+
+    private boolean isStatus(int entryOffset) {
+        return getBuffer().getByte(entryOffset + ENTRY_HEADER_LENGTH + REQUEST_TYPE_OFFSET)
+                == RequestType.STATUS.value();
     }
 
     private void countUntransmitted(int entryOffset, int sign) {
@@ -149,7 +159,8 @@ public final class RequestQueue {
         return transmitPosition < urgentEndPosition;
     }
 
-    public void transmitNext(RequestSubmitter submitter) {
+    /** Returns the request's number. */
+    public long transmitNext(RequestSubmitter submitter) {
         int offset = entries.getOffset(transmitPosition);
         countUntransmitted(offset, -1);
         int length = getBuffer().getShort(offset + LENGTH_OFFSET);
@@ -157,6 +168,7 @@ public final class RequestQueue {
         getBuffer().putLong(offset + REQUEST_NUMBER_OFFSET, requestNumber);
         transmitPosition += ENTRY_HEADER_LENGTH + length;
         skipRefused();
+        return requestNumber;
     }
 
     /** Returns the offset of the first untransmitted request, or {@link #NO_OFFSET}. */
@@ -257,6 +269,7 @@ public final class RequestQueue {
         if (getHeadRequestNumber() == 0) {
             countUntransmitted(entries.getHeadOffset(), -1);
         }
+        nonStatusCount -= isStatus(entries.getHeadOffset()) ? 0 : 1;
         entries.consume(ENTRY_HEADER_LENGTH + getHeadLength());
         transmitPosition = Math.max(transmitPosition, entries.getHead());
         skipRefused();

@@ -30,6 +30,9 @@ final class FirmQueue implements Comparable<FirmQueue> {
     /** The last scan that found none of its requests overdue. */
     long promptNs;
 
+    /** The size of the queues of {@link #sessions} at the last scan. */
+    long untransmittedBytes;
+
     // Its part of the backlog, which {@link BacklogCredit} maintains.
     final PendingRecordBytes recordBytes = new PendingRecordBytes();
     long queuedBytes;

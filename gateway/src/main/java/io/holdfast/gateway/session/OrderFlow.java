@@ -245,7 +245,7 @@ final class OrderFlow {
     }
 
     void transmitNext(RequestSubmitter submitter) {
-        queue.transmitNext(submitter);
+        firm.account.getWindow().onRequestTransmitted(queue.transmitNext(submitter));
         chargeAmendments();
     }
 
@@ -368,9 +368,23 @@ final class OrderFlow {
             return false;
         }
         long waitNs = clock.getNowNs() - queue.getHeadArrivalNs();
-        return waitNs + leadTimeNs >= getMaxWaitNs()
-                && (waitNs >= Deadlines.TRANSMITTED_STATUS_DEADLINE_NS
-                        || !(queue.isHeadTransmittedStatus() && client.isCommittingPromptly()));
+        return waitNs + leadTimeNs >= getMaxWaitNs() && !canHeadAwaitAnswer(waitNs);
+    }
+
+    /** A transmitted status request gets its answer after a reject too. So it waits for as long as it delays no other kind of response. */
+    private boolean canHeadAwaitAnswer(long waitNs) {
+        if (!queue.hasOnlyStatusRequests()) {
+            return queue.isHeadTransmittedStatus()
+                    && client.isCommittingPromptly()
+                    && waitNs < Deadlines.TRANSMITTED_STATUS_DEADLINE_NS;
+        }
+        if (!queue.isHeadTransmittedStatus()) {
+            return client.isLeaderApplying()
+                    && client.hasPromptRounds()
+                    && waitNs < Deadlines.QUEUED_STATUS_DEADLINE_NS;
+        }
+        return (client.isLeaderApplying() && !isHeadCommitted())
+                || (client.getLeaderLink() != null && waitNs < Deadlines.TRANSMITTED_STATUS_DEADLINE_NS);
     }
 
     /** When load shedding starts or an outage has ended, a second's requests are waiting. Late responses would only add to that work. */

@@ -56,6 +56,9 @@ final class SheddingPolicy {
     private long cancelRunWaitNs;
     private boolean isLightFirmOverdue;
 
+    /** The untransmitted bytes of an average waiting firm, as of the current scan. */
+    private long meanFirmBytes;
+
     SheddingPolicy(ClusterClient client, LoopClock clock, TransmitScheduler scheduler, GatewayMetrics metrics) {
         this.metrics = metrics;
         this.clock = clock;
@@ -101,14 +104,35 @@ final class SheddingPolicy {
             cancelRunWaitNs = Math.clamp(urgentWaitNs / 2, MIN_CANCEL_RUN_WAIT_NS, MAX_CANCEL_RUN_WAIT_NS);
             urgentWaitNs = 0;
             isLightFirmOverdue = false;
+            measureQueues();
             for (FirmQueue firm : scheduler.getWaitingFirms()) {
                 scanFirm(firm, nowNs);
+            }
+            for (FirmQueue firm : scheduler.getBlockedFirms()) {
+                measureQueue(firm);
+                firm.sessions.forEach(session -> shedIfOverdue(session, nowNs));
             }
             for (ActiveSession session : scheduler.getBlockedSessions()) {
                 shedIfOverdue(session, nowNs);
             }
             client.setUrgentWaitNs(urgentWaitNs);
             client.setLightFirmOverdue(isLightFirmOverdue);
+        }
+    }
+
+    private void measureQueues() {
+        long totalBytes = 0;
+        for (FirmQueue firm : scheduler.getWaitingFirms()) {
+            measureQueue(firm);
+            totalBytes += firm.untransmittedBytes;
+        }
+        meanFirmBytes = totalBytes / Math.max(1, scheduler.getWaitingFirms().size());
+    }
+
+    private static void measureQueue(FirmQueue firm) {
+        firm.untransmittedBytes = 0;
+        for (ActiveSession session : firm.sessions) {
+            firm.untransmittedBytes += session.getFlow().getQueue().getUntransmittedBytes();
         }
     }
 
@@ -144,6 +168,9 @@ final class SheddingPolicy {
         if (exceedsOverloadShare(firm, nowNs) || session.hasWaitedTooLong(waitNs)) {
             firm.account.startShedding();
         }
+        if (firm.account.isShedding() && scheduler.isLight(firm) && hasLongQueue(firm)) {
+            firm.markHeavy(/* spreadPercent= */ 100, nowNs);
+        }
         if (firm.account.isShedding() && isRunDue(session, waitNs, nowNs)) {
             shedQueue(session, nowNs);
         }
@@ -156,6 +183,11 @@ final class SheddingPolicy {
                 || nowNs < orderSheddingEndNs
                 || session.getFirmQueue().account.isShedding()
                 || session.getInputWaitNs() >= Deadlines.MAX_INPUT_WAIT_NS;
+    }
+
+    /** The leader counts only admitted requests, so it can take the heaviest firm for a light one if a disk or a link is the limit. */
+    private boolean hasLongQueue(FirmQueue firm) {
+        return !firm.sessions.isEmpty() && firm.untransmittedBytes >= Math.max(LONG_RUN_BYTES, meanFirmBytes);
     }
 
     private boolean exceedsOverloadShare(FirmQueue firm, long nowNs) {

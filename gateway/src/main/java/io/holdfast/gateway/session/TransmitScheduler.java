@@ -1,5 +1,6 @@
 package io.holdfast.gateway.session;
 
+import io.holdfast.gateway.admission.FirmWindow;
 import io.holdfast.gateway.cluster.ClusterClient;
 import io.holdfast.gateway.order.RequestQueue;
 import io.holdfast.gateway.order.RequestSubmitter;
@@ -40,6 +41,9 @@ final class TransmitScheduler {
     /** Those whose next request must follow a record. They still count as queued for transmission. */
     private final ArrayList<ActiveSession> blockedSessions = new ArrayList<>();
 
+    /** Those whose {@link FirmWindow} is full. Their sessions keep their order. */
+    private final ArrayList<FirmQueue> blockedFirms = new ArrayList<>();
+
     private double virtualTime;
     private double maxTurnTime;
     private long arrivalCount;
@@ -52,7 +56,7 @@ final class TransmitScheduler {
     }
 
     boolean hasBacklog() {
-        return !firms.isEmpty() || !blockedSessions.isEmpty();
+        return !firms.isEmpty() || !blockedSessions.isEmpty() || !blockedFirms.isEmpty();
     }
 
     /** Returns how many requests a firm would have transmitted if it had always had one waiting. */
@@ -62,6 +66,10 @@ final class TransmitScheduler {
 
     Collection<FirmQueue> getWaitingFirms() {
         return firms;
+    }
+
+    Collection<FirmQueue> getBlockedFirms() {
+        return blockedFirms;
     }
 
     Collection<ActiveSession> getBlockedSessions() {
@@ -94,6 +102,7 @@ final class TransmitScheduler {
 
     void transmitRequests() {
         resumeBlockedSessions();
+        resumeBlockedFirms();
         while ((!firms.isEmpty() || !overdueSessions.isEmpty()) && client.hasWindow()) {
             if (!overdueSessions.isEmpty()
                     && (firms.isEmpty() || (urgentBalance < MAX_URGENT_BALANCE && !isLight(firms.element())))) {
@@ -124,6 +133,21 @@ final class TransmitScheduler {
         }
     }
 
+    private void resumeBlockedFirms() {
+        for (int index = blockedFirms.size() - 1; index >= 0; index--) {
+            FirmQueue firm = blockedFirms.get(index);
+            if (hasWindow(firm)) {
+                ArrayListUtil.fastUnorderedRemove(blockedFirms, index);
+                firm.turnTime = Math.max(firm.turnTime, virtualTime);
+                addFirm(firm);
+            }
+        }
+    }
+
+    private boolean hasWindow(FirmQueue firm) {
+        return firm.account.getWindow().pollCapacity(client.getCommittedNumber(), clock.getNowNs());
+    }
+
     private void addFirm(FirmQueue firm) {
         firm.finishTime = firm.turnTime + firm.getRequestCost(clock.getNowNs());
         firm.arrivalNumber = arrivalCount++;
@@ -138,7 +162,7 @@ final class TransmitScheduler {
         } else {
             ActiveSession session = firm.sessions.remove();
             int requestCount = 0;
-            for (; requestCount < TURN_REQUEST_COUNT && canTransmit(session); requestCount++) {
+            for (; requestCount < TURN_REQUEST_COUNT && canTransmit(session) && hasWindow(firm); requestCount++) {
                 session.getFlow().transmitNext(submitter);
             }
             firm.turnTime += requestCount * firm.getRequestCost(clock.getNowNs());
@@ -152,8 +176,13 @@ final class TransmitScheduler {
             }
         }
         maxTurnTime = Math.max(maxTurnTime, firm.turnTime);
-        if (!firm.sessions.isEmpty()) {
+        if (firm.sessions.isEmpty()) {
+            return;
+        }
+        if (hasWindow(firm)) {
             addFirm(firm);
+        } else {
+            blockedFirms.add(firm);
         }
     }
 
@@ -179,6 +208,7 @@ final class TransmitScheduler {
         RequestQueue queue = session.getFlow().getQueue();
         long waitNs = session.getFlow().getTransmitWaitNs();
         return canTransmit(session)
+                && hasWindow(session.getFirmQueue())
                 && (queue.isNextUrgent() || (waitNs >= OVERDUE_NS && (queue.isNextCancel() || isFromOutage(waitNs))));
     }
 

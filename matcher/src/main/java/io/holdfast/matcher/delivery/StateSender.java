@@ -82,6 +82,7 @@ final class StateSender {
                 .dayEndNs(engine.getVenue().getDayCloser().getNextCloseTimeNs())
                 .applyBacklogUs(applyBacklogUs)
                 .isOverloaded(Messages.toFlag(isOverloaded))
+                .hasHistoryOnDisk(Messages.toFlag(engine.getVenue().hasHistoryOnDisk()))
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());

@@ -48,7 +48,7 @@ final class VenueWarmUp {
     private static final Duration OUTAGE_DURATION = Duration.ofMillis(1200);
 
     /** Until the gateway's next status, a matcher that has just started treats a leader change as the end of an outage. */
-    private static final Duration STATUS_DELAY = Duration.ofMillis(80);
+    private static final Duration STATUS_DELAY = Duration.ofMillis(60);
 
     /** Longer than a queue may stand, so that the gateway sheds load. */
     private static final Duration OVERLOAD_DURATION = Duration.ofMillis(1400);
