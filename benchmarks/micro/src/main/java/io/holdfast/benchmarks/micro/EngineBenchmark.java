@@ -38,7 +38,7 @@ public class EngineBenchmark {
 
     @Setup(Level.Trial)
     public void fillBooks() throws IOException {
-        driver = new FlowDriver(requestsPerEntry, restingOrderCount, _ -> {});
+        driver = new FlowDriver(requestsPerEntry, restingOrderCount, /* usesControls= */ false, _ -> {});
         driver.applyEntries();
         for (int step = 0; step < FlowDriver.FIRST_MIXED_STEP_COUNT; step++) {
             driver.writeMixedRequests();

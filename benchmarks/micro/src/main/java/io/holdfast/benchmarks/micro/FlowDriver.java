@@ -28,14 +28,16 @@ final class FlowDriver implements AutoCloseable {
     private long writtenRequestCount;
 
     /** {@code requestsPerEntry} is a divisor of {@link #REQUESTS_PER_STEP}. */
-    FlowDriver(int requestsPerEntry, int restingOrderCount, Consumer<OrderRequestDecoder> observer) throws IOException {
+    FlowDriver(
+            int requestsPerEntry, int restingOrderCount, boolean usesControls, Consumer<OrderRequestDecoder> observer)
+            throws IOException {
         this.requestsPerEntry = requestsPerEntry;
         this.restingOrderCount = restingOrderCount;
-        flow = new OrderFlow(writer, observer);
+        flow = new OrderFlow(writer, usesControls, observer);
         dataDirectory = Files.createTempDirectory("holdfast-engine-benchmark");
         environment = new DeferredEnvironment(dataDirectory);
         engine = new Engine(environment, EngineConfig.forProduction(), flow);
-        VenueCommands.writeEntry(writer);
+        VenueCommands.writeEntry(writer, usesControls);
     }
 
     boolean isBookFull() {

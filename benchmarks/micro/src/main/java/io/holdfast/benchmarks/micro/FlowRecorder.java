@@ -1,5 +1,6 @@
 package io.holdfast.benchmarks.micro;
 
+import io.holdfast.loadgen.workload.NumberedClOrdIds;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderType;
 import io.holdfast.protocol.sbe.RequestType;
@@ -14,7 +15,7 @@ import org.agrona.collections.IntArrayList;
 
 /**
  * Writes one order flow twice: as log entries for {@link ReplayBenchmark}, and as plain records for another engine. The
- * arguments are the directory, the count of measured requests and the requests per entry.
+ * arguments are the directory, the count of measured requests, the requests per entry and whether the flow has controls.
  */
 public final class FlowRecorder {
     private static final int RESTING_ORDER_COUNT = 2_000_000;
@@ -38,11 +39,15 @@ public final class FlowRecorder {
 
     public static void main(String[] arguments) throws IOException {
         new FlowRecorder(Path.of(arguments[0]))
-                .recordFlow(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+                .recordFlow(
+                        Integer.parseInt(arguments[1]),
+                        Integer.parseInt(arguments[2]),
+                        Boolean.parseBoolean(arguments[3]));
     }
 
-    private void recordFlow(int measuredRequestCount, int requestsPerEntry) throws IOException {
-        try (FlowDriver driver = new FlowDriver(requestsPerEntry, RESTING_ORDER_COUNT, this::writeOrder)) {
+    private void recordFlow(int measuredRequestCount, int requestsPerEntry, boolean usesControls) throws IOException {
+        try (FlowDriver driver =
+                new FlowDriver(requestsPerEntry, RESTING_ORDER_COUNT, usesControls, this::writeOrder)) {
             applyAndWriteEntries(driver);
             for (int step = 0; step < FlowDriver.FIRST_MIXED_STEP_COUNT; step++) {
                 driver.writeMixedRequests();
@@ -76,9 +81,12 @@ public final class FlowRecorder {
 
     /** Seven ints: the action, session, symbol, side, price in ticks (0 at market), quantity and order number. */
     private void writeOrder(OrderRequestDecoder request) {
-        int number = Integer.parseInt(request.clOrdId());
-        String origClOrdId = request.origClOrdId();
-        orderNumbers.addInt(origClOrdId.isEmpty() ? number : orderNumbers.getInt(Integer.parseInt(origClOrdId)));
+        int number = NumberedClOrdIds.parseClOrdId(request.buffer(), request.limit());
+        request.skipClOrdId();
+        int origNumber =
+                request.origClOrdIdLength() == 0 ? 0 : NumberedClOrdIds.parseClOrdId(request.buffer(), request.limit());
+        request.skipOrigClOrdId();
+        orderNumbers.addInt(origNumber == 0 ? number : orderNumbers.getInt(origNumber));
         try {
             orders.writeInt(getAction(request));
             orders.writeInt(request.sessionId());

@@ -26,13 +26,24 @@ final class OrderFlow implements EngineListener {
     private final RandomGenerator random = new SplittableRandom(1);
     private final WeightedSampler sessionSampler =
             new WeightedSampler(WeightedSampler.createZipfWeights(SESSION_COUNT, 0));
-    private final OrderRequestGenerator generator = new OrderRequestGenerator(
-            IntStream.range(0, SYMBOL_COUNT).mapToObj(VenueCommands::getSymbol).toList(), SESSION_COUNT, random);
+    private final OrderRequestGenerator generator;
     private final IntArrayList[] sessionsByGateway = new IntArrayList[GATEWAY_COUNT];
     private final ReportDecoder report = new ReportDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
-    OrderFlow(EntryWriter writer, Consumer<OrderRequestDecoder> observer) {
+    /** With {@code usesControls}, the ClOrdIDs are UUIDs and new orders have regulatory fields. */
+    OrderFlow(EntryWriter writer, boolean usesControls, Consumer<OrderRequestDecoder> observer) {
+        generator = new OrderRequestGenerator(
+                IntStream.range(0, SYMBOL_COUNT)
+                        .mapToObj(VenueCommands::getSymbol)
+                        .toList(),
+                SESSION_COUNT,
+                /* usesUuids= */ usesControls,
+                random);
+        if (usesControls) {
+            generator.addRegulatoryFields();
+        }
+
         this.observer = observer;
         this.writer = writer;
         Arrays.setAll(sessionsByGateway, _ -> new IntArrayList());

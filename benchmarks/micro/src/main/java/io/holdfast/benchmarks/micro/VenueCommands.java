@@ -4,7 +4,9 @@ import static io.holdfast.benchmarks.micro.EntryWriter.GATEWAY_COUNT;
 
 import io.holdfast.loadgen.workload.OrderRequestGenerator;
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ActivateVersionEncoder;
+import io.holdfast.protocol.sbe.DefineFirmEncoder;
 import io.holdfast.protocol.sbe.DefineInstrumentEncoder;
 import io.holdfast.protocol.sbe.DefineSessionEncoder;
 import io.holdfast.protocol.sbe.DefineVenueEncoder;
@@ -22,6 +24,7 @@ final class VenueCommands {
     private static final String SYMBOL_PREFIX = "SYM";
     private static final int FIRM_COUNT = 400;
     private static final long LIMIT = 1_000_000;
+    private static final long MAX_NOTIONAL = 1_000_000_000_000L;
 
     private VenueCommands() {}
 
@@ -33,7 +36,8 @@ final class VenueCommands {
         return Integer.parseInt(symbol.substring(SYMBOL_PREFIX.length())) - SYMBOL_COUNT;
     }
 
-    static void writeEntry(EntryWriter writer) {
+    /** With {@code usesControls}, instruments have an ISIN and both price bands, and firms have limits. The flow reaches none. */
+    static void writeEntry(EntryWriter writer, boolean usesControls) {
         writer.startEntry();
         writer.finishMessage(new ActivateVersionEncoder()
                 .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
@@ -43,13 +47,23 @@ final class VenueCommands {
                 .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
                 .sequenceLease(LIMIT)
                 .limit());
-        IntStream.range(0, SYMBOL_COUNT).forEach(index -> writeInstrument(writer, index));
+        IntStream.range(0, SYMBOL_COUNT).forEach(index -> writeInstrument(writer, index, usesControls));
         IntStream.range(0, SESSION_COUNT).forEach(sessionId -> writeSession(writer, sessionId));
+        IntStream.range(0, usesControls ? FIRM_COUNT : 0).forEach(firmId -> writeFirm(writer, firmId));
         IntStream.range(0, GATEWAY_COUNT).forEach(gateway -> writeLogons(writer, gateway));
         writer.finishEntry();
     }
 
-    private static void writeInstrument(EntryWriter writer, int index) {
+    private static void writeFirm(EntryWriter writer, int firmId) {
+        writer.finishMessage(new DefineFirmEncoder()
+                .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
+                .maxOpenNotional(MAX_NOTIONAL)
+                .maxExecutedNotional(MAX_NOTIONAL)
+                .firm("FIRM" + firmId)
+                .limit());
+    }
+
+    private static void writeInstrument(EntryWriter writer, int index, boolean usesControls) {
         writer.finishMessage(new DefineInstrumentEncoder()
                 .wrapAndApplyHeader(writer.buffer, writer.getMessageOffset(), writer.header)
                 .tickSize(TICK_SIZE)
@@ -59,6 +73,11 @@ final class VenueCommands {
                 .maxQuantity(LIMIT)
                 .cancelsOrders(Flag.FALSE)
                 .delisted(Flag.FALSE)
+                .bandBasisPoints(usesControls ? 1000 : 0)
+                .referencePrice(usesControls ? 100 * Messages.PRICE_SCALE : 0)
+                .staticBandBasisPoints(usesControls ? 2000 : 0)
+                .volatilityAuctionS(usesControls ? 120 : 0)
+                .isin(usesControls ? "XS%010d".formatted(index) : "")
                 .symbol(getSymbol(index))
                 .putTickTable(new byte[0], 0, 0)
                 .reason("")
