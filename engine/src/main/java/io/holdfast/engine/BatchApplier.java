@@ -114,7 +114,7 @@ final class BatchApplier {
 
             int offset = position + LENGTH_PREFIX_SIZE;
             if (clientId == SessionListener.NO_CLIENT) {
-                pipeline.startRequest(offset);
+                setGroupPosition(pipeline.startRequest(offset));
                 applyForwardedCopy(timestampNs, buffer, offset, length);
             } else if (state.clients.admitRequest(clientId, firstRequestNumber + appliedCount)) {
                 applyRequest(clientId, timestampNs, buffer, offset, length);
@@ -133,8 +133,13 @@ final class BatchApplier {
         if (templateId == OrderRequestDecoder.TEMPLATE_ID) {
             applyOrder(clientId, timestampNs, matching.loadRequest(pipeline.getGroup(), groupIndex), offset, length);
         } else {
+            setGroupPosition(groupIndex);
             applyOtherRequest(templateId, clientId, timestampNs, buffer, offset);
         }
+    }
+
+    private void setGroupPosition(int groupIndex) {
+        matching.setGroupPosition(groupIndex == Pipeline.NOT_FOUND ? null : pipeline.getGroup(), groupIndex);
     }
 
     private void applyOtherRequest(int templateId, int clientId, long timestampNs, DirectBuffer buffer, int offset) {

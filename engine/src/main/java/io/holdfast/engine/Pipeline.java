@@ -206,10 +206,10 @@ final class Pipeline {
         for (int index = 0; index < next.getRecordCount(); index++) {
             state.numbering.prefetchForRecord(next.getRecordSessionIds()[index], queue);
         }
-        state.store.prefetchEnd(next.getSize(), queue);
 
         state.matching.startGroup(next, queue);
         prefetchSessionRecords(next, 1);
+        state.store.prefetchEnd(next.getSize(), queue);
         queue.readLines();
     }
 

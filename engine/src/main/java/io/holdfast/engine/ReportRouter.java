@@ -110,11 +110,6 @@ final class ReportRouter implements ReportSink {
         streams.prefetchStreamEnds(sessionIds, sessionCount, queue);
     }
 
-    @Override
-    public void prefetchStore(int reportCount, PrefetchQueue queue) {
-        store.prefetchEnd(reportCount, queue);
-    }
-
     private void copyReport(IntArrayList copyIds, int excludedFirmId, long locator, DirectBuffer buffer, int offset) {
         for (int i = 0; i < copyIds.size(); i++) {
             int copyId = copyIds.getInt(i);

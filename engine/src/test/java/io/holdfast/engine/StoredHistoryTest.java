@@ -4,6 +4,7 @@ import static io.holdfast.engine.EngineFixture.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.engine.matching.history.HistoryConfig;
+import io.holdfast.engine.pipeline.PipelineConfig;
 import io.holdfast.engine.store.MessageBatch;
 import io.holdfast.engine.store.MissingRecord;
 import io.holdfast.engine.store.RecordSource;
@@ -14,6 +15,7 @@ import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.FetchOpenOrdersDecoder;
 import io.holdfast.protocol.sbe.FetchOpenOrdersEncoder;
 import io.holdfast.protocol.sbe.FetchStatus;
+import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OpenOrdersDecoder;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredHistoryTest {
     private static final EngineConfig CONFIG = EngineConfig.forSimulation().withHistory(HistoryConfig.SMALL);
     private static final int ORDER_COUNT = 400;
+    private static final int HELD_CANCEL_COUNT = PipelineConfig.SIMULATION.groupSize();
 
     /** A TestSession's ClOrdID is made of its epoch and its MsgSeqNum, and the Logon has the first of those. */
     private static final int FIRST_ORDER_SEQ_NUM = 2;
@@ -103,6 +107,33 @@ class StoredHistoryTest {
         assertDuplicateOfFilledOrder(session);
     }
 
+    /** After a restart no block is in memory. One step can only start reads, and none completes before the next. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void heldCancelsOfEvictedOrdersAreReadTogether(boolean namesOrderIds) {
+        EngineFixture fixture = new EngineFixture(1, CONFIG);
+        TestSession session = fixture.addSession("F");
+        long logonId = session.logOn(PRIMARY).logonId();
+        fillOrders(session);
+        restartEngine(fixture, fixture.takeSnapshot());
+        fixture.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+        byte[][] cancels = IntStream.range(0, HELD_CANCEL_COUNT)
+                .mapToObj(index -> encodeHeldCancel(logonId, index, namesOrderIds))
+                .toArray(byte[][]::new);
+        UnsafeBuffer entry = new UnsafeBuffer(TestMessages.encodeItems(TestMessages.encodeBatch(
+                PRIMARY, 1, fixture.engine.getSessions().getLastRequestNumber(PRIMARY) + 1, cancels)));
+        long index = fixture.engine.getAppliedIndex() + 1;
+
+        assertThat(fixture.engine.applyEntry(index, index, entry, 0, entry.capacity()))
+                .isFalse();
+        assertThat(fixture.engine.getVenue().getHistoryReadCount()).isGreaterThanOrEqualTo(HELD_CANCEL_COUNT);
+
+        fixture.waitUntil(() -> fixture.engine.getAppliedIndex() == index
+                || fixture.engine.applyEntry(index, index, entry, 0, entry.capacity()));
+        assertThat(session.getReports().reversed().subList(0, HELD_CANCEL_COUNT))
+                .allMatch(report -> wrapReport(new UnsafeBuffer(report)).reason() == Reason.ORDER_NOT_OPEN);
+    }
+
     /** The index that a task would write to is freed after the cancellation. */
     @Test
     void aSubmittedTaskDoesNotRunAfterACancellation() {
@@ -126,11 +157,39 @@ class StoredHistoryTest {
     private static TestSession fillOrders(EngineFixture fixture) {
         TestSession session = fixture.addSession("F");
         session.logOn(PRIMARY);
+        fillOrders(session);
+        return session;
+    }
+
+    private static void fillOrders(TestSession session) {
         for (int count = 0; count < ORDER_COUNT; count += 2) {
             session.sendOrders(1, TestSession.BUY, 1);
             session.sendOrders(1, TestSession.SELL, 1);
         }
-        return session;
+    }
+
+    /** The cancels name every tenth order, so each needs another block. */
+    private static byte[] encodeHeldCancel(long logonId, int index, boolean namesOrderId) {
+        long seqNum = (long) FIRST_ORDER_SEQ_NUM + ORDER_COUNT + index;
+        byte[] request = TestMessages.encodeMessage(buffer -> new OrderRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .sessionEpoch(1)
+                .inboundSeqNum(seqNum)
+                .requestType(RequestType.CANCEL)
+                .side((byte) TestSession.BUY)
+                .orderId(namesOrderId ? 1 + 10L * index : 0)
+                .clOrdId("cancel" + index)
+                .origClOrdId(namesOrderId ? "" : "1-" + (FIRST_ORDER_SEQ_NUM + 10 * index))
+                .symbol(TestMessages.SYMBOL)
+                .account("")
+                .attributes("")
+                .limit());
+        return TestMessages.encodeMessage(buffer -> new HeldRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .logonId(logonId)
+                .firstSeqNum(seqNum)
+                .putRequest(request, 0, request.length)
+                .limit());
     }
 
     private static byte[] encodeDuplicate(int orderIndex, int requestIndex) {

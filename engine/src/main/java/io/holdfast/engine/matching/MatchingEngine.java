@@ -47,7 +47,7 @@ public final class MatchingEngine {
     private static final int RECLAIMED_RECORDS_PER_ORDER = 4;
 
     private final MatchingState state;
-    private final ReportSink sink;
+
     private final StorageQuota quota;
     private final ReportWriter reports;
     private final OrderMatcher matcher;
@@ -81,7 +81,7 @@ public final class MatchingEngine {
     private Request request = groupRequest;
     private boolean isRequestUnanswered;
 
-    /** The group of {@link #groupRequest}, until the reads for its requests after {@link #groupIndex} have started. */
+    /** The group of {@link #request}, until the reads for its requests after {@link #groupIndex} have started. */
     private @Nullable RequestGroup unreadGroup;
 
     private int groupIndex;
@@ -103,7 +103,7 @@ public final class MatchingEngine {
             HistoryConfig historyConfig,
             HistoryStore historyStore,
             WorkLimits limits) {
-        this.sink = sink;
+
         stages = new RequestStages(memory, pipeline);
         quota = new StorageQuota(memory, sink::countRetainedReports);
         quantum = limits.quantum();
@@ -248,16 +248,20 @@ public final class MatchingEngine {
         }
         stages.clOrdIdIndex.startGroup(group);
         prefetcher.prefetchGroup(group, queue);
-        sink.prefetchStore(group.size, queue);
     }
 
     /** Returns an order of the started group, in an object that the next call reuses. */
     public Request loadRequest(RequestGroup group, int index) {
         requireFinishedRequest();
         group.loadRequest(index, state.instruments, groupRequest);
+        setGroupPosition(group, index);
+        return groupRequest;
+    }
+
+    /** Names the next request's position, so that the history's reads for the rest of {@code group} can overlap with its own. */
+    public void setGroupPosition(@Nullable RequestGroup group, int index) {
         unreadGroup = group;
         groupIndex = index;
-        return groupRequest;
     }
 
     /**
@@ -444,16 +448,14 @@ public final class MatchingEngine {
     /** While one request waits for the history, the reads for the rest of its group run beside that. */
     private void prefetchLaterRequests() {
         RequestGroup group = unreadGroup;
-        if (group == null || request != groupRequest || state.history.isLoading()) {
+        if (group == null || state.history.isLoading()) {
             return;
         }
         unreadGroup = null;
         for (int index = groupIndex + 1; index < group.getSize(); index++) {
-            if (group.getTemplateId(index) == OrderRequestDecoder.TEMPLATE_ID) {
-                group.loadRequest(index, state.instruments, laterRequest);
-                if (state.policies.isDefined(laterRequest.sessionId)) {
-                    state.history.prefetchNamedOrders(laterRequest);
-                }
+            if (group.tryLoadOrder(index, state.instruments, laterRequest)
+                    && state.policies.isDefined(laterRequest.sessionId)) {
+                state.history.prefetchNamedOrders(laterRequest);
             }
         }
     }

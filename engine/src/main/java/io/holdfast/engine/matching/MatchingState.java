@@ -125,8 +125,7 @@ final class MatchingState {
         refillCredits = new RefillCredits(memory, this);
         sweepQueue = new SweepQueue(memory);
         selfTradeCancels = new SelfTradeCancels(sessionRecords, orders, levels, depthIndex, sweepQueue, bookEvents);
-        ClOrdIdMover mover =
-                new ClOrdIdMover(clOrdIds, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions, orders);
+        ClOrdIdMover mover = new ClOrdIdMover(clOrdIds, stages.clOrdIdIndex, clOrdIdTexts, clOrdIdChains, positions);
         history = new OrderHistory(
                 memory,
                 historyConfig,

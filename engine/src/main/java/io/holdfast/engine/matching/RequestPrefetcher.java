@@ -89,9 +89,11 @@ final class RequestPrefetcher {
     }
 
     void prefetchGroup(RequestGroup group, PrefetchQueue queue) {
-        checksum += group.readLines() + group.readInstruments(state.instruments);
+        checksum += group.readLines();
         prefetchFirstRecords(group, queue);
         queue.readLines();
+        checksum += group.readInstruments(state.instruments);
+        state.sessionOrders.prefetchSessions(group.getSessionIds(), group.size);
 
         startTargetChains(group, queue);
         sink.prefetchStreamEnds(group.getSessionIds(), group.size, queue);
@@ -126,7 +128,7 @@ final class RequestPrefetcher {
         state.clOrdIds.prefetchNewTexts(group.size, queue);
         state.history.prefetchGroup(group, queue);
         state.attributes.prefetchNewAttributes(2 * group.size, queue);
-        state.sessionOrders.prefetchSessions(group.getSessionIds(), group.size);
+        state.texts.prefetchNewTexts(group.size, queue, (_, _) -> {});
         orders.prefetchNewRecords(group.size / 2 + 1, queue);
     }
 
@@ -165,6 +167,7 @@ final class RequestPrefetcher {
             if (levels.hasLevelUpTo(makerBook, visits.getMaxMakerKey(index))) {
                 int level = levels.getBestLevel(makerBook);
                 levelRecords.prefetchRecord(level, queue);
+                state.firms.prefetchFirm(Math.max(0, visits.getSessionId(index)), queue);
                 makerLevels.addChain(level, visits.getQuantity(index));
             } else {
                 addTrieChild(levels.getRoot(visits.getOwnBook(index)), (int) visits.getOwnKey(index), queue);
@@ -216,6 +219,9 @@ final class RequestPrefetcher {
     private void advanceMakerSessions(PrefetchQueue queue) {
         if (makerSessionCount != 0) {
             sink.prefetchStreamEnds(makerSessionIds, makerSessionCount, queue);
+            for (int index = 0; index < makerSessionCount; index++) {
+                state.firms.prefetchFirm(makerSessionIds[index], queue);
+            }
         }
         makerSessionCount = makerClOrdIds.takeCount();
         if (makerSessionCount != 0) {

@@ -25,10 +25,10 @@ public final class Chunk {
         return cursor;
     }
 
-    /** Loads the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
+    /** Queues the cache lines of a range, up to the chunk's end. Does nothing for a heap chunk. */
     public void prefetchRange(int offset, int length, PrefetchQueue queue) {
         if (byteBuffer.isDirect()) {
-            queue.readRange(
+            queue.addRange(
                     buffer.addressOffset() + offset,
                     buffer.addressOffset() + Math.min(offset + length, buffer.capacity() - 1));
         }

@@ -38,14 +38,22 @@ public final class PrefetchQueue {
         }
     }
 
-    /** Reads the lines from {@code firstPointer} to {@code lastPointer} at once. */
-    void readRange(long firstPointer, long lastPointer) {
-        int sum = 0;
-        for (int offset = 0, length = (int) (lastPointer - firstPointer);
-                offset <= length;
-                offset += BitUtil.CACHE_LINE_LENGTH) {
-            sum += UnsafeApi.getByte(firstPointer + offset);
+    /** Adds the line at {@code base} plus each of the first {@code indexCount} indexes times {@code stride}, but at most {@code maxOffset}. */
+    void addElements(long base, long maxOffset, int[] indexes, int indexCount, long stride) {
+        int start = count;
+        int addedCount = Math.min(indexCount, addresses.length - start);
+        for (int position = 0; position < addedCount; position++) {
+            addresses[start + position] = base + Math.min(indexes[position] * stride & Long.MAX_VALUE, maxOffset);
         }
-        checksum += sum;
+        count = start + addedCount;
+    }
+
+    /** Adds the lines from {@code firstPointer} to {@code lastPointer}. */
+    void addRange(long firstPointer, long lastPointer) {
+        int lineCount =
+                (int) Math.min((lastPointer - firstPointer) / BitUtil.CACHE_LINE_LENGTH + 1, addresses.length - count);
+        for (int index = 0; index < lineCount; index++) {
+            addresses[count++] = firstPointer + (long) index * BitUtil.CACHE_LINE_LENGTH;
+        }
     }
 }

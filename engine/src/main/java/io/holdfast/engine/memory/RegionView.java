@@ -85,13 +85,11 @@ public class RegionView {
 
     /** Queues the line at each of the first {@code count} indexes times {@code stride}. */
     protected final void prefetchLines(int[] indexes, int count, long stride, PrefetchQueue queue) {
-        for (int position = 0; position < count; position++) {
-            prefetchLine(indexes[position] * stride, queue);
-        }
+        queue.addElements(base, readLimit, indexes, count, stride);
     }
 
     public final void prefetchRange(long address, int length, PrefetchQueue queue) {
-        queue.readRange(getReadPointer(address), getReadPointer(address + length));
+        queue.addRange(getReadPointer(address), getReadPointer(address + length));
     }
 
     /** Tells whether a write may have to copy a page for a snapshot. */

@@ -26,6 +26,7 @@ final class MemoryTail {
     private long startPosition;
     private long endPosition;
     private long writtenPosition;
+    private long lastPrefetchPosition;
     private boolean hasBacklog;
 
     /** {@code startPosition} is block-aligned, and all that precedes it is on disk. */
@@ -100,9 +101,14 @@ final class MemoryTail {
         endPosition += gapLength + length;
     }
 
-    void prefetchEnd(int length, PrefetchQueue queue) {
+    /** Queues the memory after the end: {@code minLength} bytes, or up to twice that if more were appended since the last call. */
+    void prefetchEnd(int minLength, PrefetchQueue queue) {
+        long appendedLength = endPosition - lastPrefetchPosition;
+        lastPrefetchPosition = endPosition;
         if (fitsLastChunk(1)) {
-            chunks.getLast().prefetchRange(toChunkOffset(endPosition), length, queue);
+            chunks.getLast()
+                    .prefetchRange(
+                            toChunkOffset(endPosition), Math.clamp(appendedLength, minLength, 2 * minLength), queue);
         }
     }
 

@@ -9,9 +9,11 @@ import static io.holdfast.protocol.sbe.TimeInForce.FILL_OR_KILL;
 import static io.holdfast.protocol.sbe.TimeInForce.GOOD_TILL_CANCEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -286,6 +288,22 @@ class RequestCostTest {
 
         assertThat(fixture.resumeCount).isLessThan(4 * RESUMES_PER_PASS);
         assertThat(submitFillOrKill(ORDER_COUNT, 100)).hasSize(1 + 2 + 2 * ORDER_COUNT);
+    }
+
+    /** An index of the session's orders would take over 16 bytes for each. */
+    @Test
+    void cancelByAnUnknownOrderIdIndexesNoOrders() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        enterSellOrders(TAKER, 1, 1);
+        enterSellOrders(MAKER, ORDER_COUNT, 1);
+        fixture.submitRequests(createCancel(2, "first", "").withOrderNumber(1));
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<TestReport> reports =
+                fixture.submitRequests(createCancel(MAKER, "c", "").withOrderNumber(1));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(16L * ORDER_COUNT);
+        assertThat(reports).map(TestReport::reason).containsExactly(Reason.UNKNOWN_ORDER);
     }
 
     private void enterSellOrders(int sessionId, int orderCount, int levelCount) {

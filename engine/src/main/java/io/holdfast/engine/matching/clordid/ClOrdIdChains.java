@@ -108,7 +108,7 @@ public final class ClOrdIdChains extends RegionView {
         prefetchLine(toAddress(clOrdId), queue);
     }
 
-    private void setNextClOrdId(int clOrdId, int next) {
+    void setNextClOrdId(int clOrdId, int next) {
         putInt(toAddress(clOrdId), next);
     }
 

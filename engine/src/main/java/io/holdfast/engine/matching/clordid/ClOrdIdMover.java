@@ -1,15 +1,14 @@
 package io.holdfast.engine.matching.clordid;
 
 import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
-import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.stage.ClOrdIdIndex;
 import io.holdfast.engine.matching.table.HashIndex;
+import io.holdfast.engine.matching.table.Text;
 import io.holdfast.engine.matching.table.TextPool;
 import io.holdfast.engine.memory.PrefetchQueue;
 
 /**
- * Takes the ClOrdIDs of finished orders out of the state, and puts them back. An eviction has three steps, so that the caller can
- * overlap the cache misses of many: {@link #detachAlias} or {@link #loadAccepted}, {@link #prefetchEntry} and {@link #evictClOrdId}.
+ * Takes the ClOrdIDs of finished orders out of the state, and puts them back. An eviction is {@link #loadClOrdId}, then {@link #evictClOrdId}.
  */
 public final class ClOrdIdMover {
     private final ClOrdIds clOrdIds;
@@ -17,21 +16,15 @@ public final class ClOrdIdMover {
     private final TextPool texts;
     private final ClOrdIdChains chains;
     private final RequestPositions positions;
-    private final Orders orders;
+    private final Text prefetchedText = new Text();
 
     public ClOrdIdMover(
-            ClOrdIds clOrdIds,
-            ClOrdIdIndex index,
-            TextPool texts,
-            ClOrdIdChains chains,
-            RequestPositions positions,
-            Orders orders) {
+            ClOrdIds clOrdIds, ClOrdIdIndex index, TextPool texts, ClOrdIdChains chains, RequestPositions positions) {
         this.clOrdIds = clOrdIds;
         this.index = index;
         this.texts = texts;
         this.chains = chains;
         this.positions = positions;
-        this.orders = orders;
     }
 
     public ClOrdIdIndex getIndex() {
@@ -48,26 +41,18 @@ public final class ClOrdIdMover {
         return chains.getNextClOrdId(clOrdId);
     }
 
-    /** An <em>alias</em> is any ClOrdID of an order but its last accepted one. */
-    public boolean hasAlias(int order) {
-        return clOrdIds.getLatestClOrdId(order) != orders.getClOrdId(order);
+    /** Unlinks the aliases between {@code accepted} and {@code nextAlias}. An <em>alias</em> is any ClOrdID of an order but its last accepted one. */
+    public void detachAliasesBefore(int accepted, int nextAlias) {
+        chains.setNextClOrdId(accepted, nextAlias);
     }
 
-    /** Removes the latest alias from the order's chain. */
-    public void detachAlias(int sessionId, int order, EvictedClOrdId target) {
-        int clOrdId = clOrdIds.getLatestClOrdId(order);
-        chains.unlinkClOrdId(clOrdId, order);
-        loadClOrdId(sessionId, clOrdId, target);
-    }
-
-    public void loadAccepted(int sessionId, int order, EvictedClOrdId target) {
-        loadClOrdId(sessionId, orders.getClOrdId(order), target);
-    }
-
-    public void prefetchEntry(EvictedClOrdId evicted, PrefetchQueue queue) {
-        positions.prefetchStoredPosition(evicted.handle, queue);
-        if (!clOrdIds.isSoleUse(evicted.handle)) {
-            index.lockIndex().prefetchHomeBucket((int) evicted.hash, queue);
+    /** Queues what {@link #evictClOrdId} needs beyond the lines of {@link #prefetchClOrdId}, which this reads. */
+    public void prefetchEntry(int sessionId, int clOrdId, PrefetchQueue queue) {
+        positions.prefetchStoredPosition(clOrdId, queue);
+        if (!clOrdIds.isSoleUse(clOrdId)) {
+            index.lockIndex()
+                    .prefetchHomeBucket(
+                            clOrdIds.computeHash(sessionId, texts.loadText(clOrdId, prefetchedText)), queue);
         }
     }
 
@@ -129,7 +114,7 @@ public final class ClOrdIdMover {
         return isShadowed ? Use.SHADOWED : Use.REUSABLE;
     }
 
-    private void loadClOrdId(int sessionId, int clOrdId, EvictedClOrdId target) {
+    public void loadClOrdId(int sessionId, int clOrdId, EvictedClOrdId target) {
         target.handle = clOrdId;
         target.hash = clOrdIds.computeLongHash(sessionId, texts.loadText(clOrdId, target.text));
     }

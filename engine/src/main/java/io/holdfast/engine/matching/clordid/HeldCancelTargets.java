@@ -32,7 +32,7 @@ public final class HeldCancelTargets {
 
         OrderIndex(int sessionId) {
             for (int order = sessionOrders.getFirstOrder(sessionId);
-                    order != 0;
+                    order != 0 && isEarlierOrderId(orders.getOrderId(order));
                     order = sessionOrders.getNextOrder(order)) {
                 addOrder(order);
             }
@@ -45,7 +45,7 @@ public final class HeldCancelTargets {
 
         private void addOrder(int order) {
             long orderId = orders.getOrderId(order);
-            if (findTodaysOrder(orderId) == 0) {
+            if (isEarlierOrderId(orderId)) {
                 handles.put(orderId, order);
             }
         }
@@ -85,8 +85,11 @@ public final class HeldCancelTargets {
 
     /** Returns the session's order with {@code orderId} if it is open or has finished today, else 0. */
     public int findOrder(int sessionId, long orderId) {
+        if (isEarlierOrderId(orderId)) {
+            return findEarlierOrder(sessionId, orderId);
+        }
         int order = findTodaysOrder(orderId);
-        return order != 0 && orders.getSessionId(order) == sessionId ? order : findEarlierOrder(sessionId, orderId);
+        return order != 0 && orders.getSessionId(order) == sessionId ? order : 0;
     }
 
     public void dropIndexes() {
@@ -96,6 +99,10 @@ public final class HeldCancelTargets {
     /** Returns the order of any session that got {@code orderId} since the last close or forced recovery, else 0. */
     public int findTodaysOrder(long orderId) {
         return todaysOrders.findOrder(orderId);
+    }
+
+    private boolean isEarlierOrderId(long orderId) {
+        return orderId <= counters.getDenseOrderIdBase();
     }
 
     private int findEarlierOrder(int sessionId, long orderId) {

@@ -216,9 +216,14 @@ public final class Firms {
         for (int index = 0; index < sessionCount; index++) {
             int sessionId = Math.max(0, sessionIds[index]);
             if (policies.hasFirmLimit(sessionId)) {
-                records.prefetchRecord(policies.getFirmId(sessionId), queue);
+                prefetchFirm(sessionId, queue);
             }
         }
+    }
+
+    /** A fill needs its firm's record even without a limit. */
+    public void prefetchFirm(int sessionId, PrefetchQueue queue) {
+        records.prefetchRecord(policies.getFirmId(sessionId), queue);
     }
 
     private boolean hasLimit(int firmId) {

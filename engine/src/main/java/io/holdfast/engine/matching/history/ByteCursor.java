@@ -38,12 +38,17 @@ final class ByteCursor {
         return Byte.toUnsignedInt(bytes[offset++]);
     }
 
+    /** A field's length is unpredictable, so up to 8 bytes take no branch. */
     void writeUnsigned(long value) {
         long rest = value;
-        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+        for (; rest >>> 56 != 0; rest >>>= 7) {
             bytes[offset++] = (byte) (rest | 0x80);
         }
-        bytes[offset++] = (byte) rest;
+        int size = (Long.SIZE + 6 - Long.numberOfLeadingZeros(rest | 1)) / 7;
+        long word = (rest & 0x0FFF_FFFFL) | (rest & 0x00FF_FFFF_F000_0000L) << 4;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x0FFF_C000_0FFF_C000L) << 2;
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x3F80_3F80_3F80_3F80L) << 1;
+        writeFixed(word | 0x0080_8080_8080_8080L >>> (Long.SIZE - size * Byte.SIZE), size);
     }
 
     long readUnsigned() {

@@ -26,6 +26,7 @@ final class HistoryIndex {
     private final PartitionedKeyIndex keys;
     private final RecordTable blocks;
     private final ClOrdIdIndex stage;
+    private final KeyConsumer queueKey;
 
     HistoryIndex(
             StateMemory cacheMemory,
@@ -34,6 +35,7 @@ final class HistoryIndex {
             OrderIdTable orderIds,
             ClOrdIdIndex stage) {
         this.stage = stage;
+        queueKey = stage::queueEvictedKey;
         this.cacheMemory = cacheMemory;
         this.tables = tables;
         this.orderIds = orderIds;
@@ -61,7 +63,7 @@ final class HistoryIndex {
 
     /** Adds the {@link IndexEntry} of a new block. */
     void addEntry(ByteCursor entry) {
-        readEntry(entry, orderIds.getRange(), stage::queueEvictedKey);
+        readEntry(entry, orderIds.getRange(), queueKey);
     }
 
     /** Returns a consumer of index pages that several workers may run at once, because no table but the keys' grows in it. */

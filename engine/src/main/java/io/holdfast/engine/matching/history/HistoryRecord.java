@@ -35,6 +35,9 @@ final class HistoryRecord {
     /** By their stored codes. */
     private static final List<Use> USES = List.of(Use.IN_USE, Use.HIDDEN, Use.REUSABLE, Use.SHADOWED);
 
+    private static final int[] USE_CODES =
+            Arrays.stream(Use.values()).mapToInt(USES::indexOf).toArray();
+
     final FinishedOrder order = new FinishedOrder();
 
     /** In a continuation it is HIDDEN, and only identifies the order. */
@@ -116,8 +119,9 @@ final class HistoryRecord {
         order.extendedTerms = (flags & EXTENDED_TERMS_FLAG) == 0 ? ExtendedTerms.NONE : decodeTerms(source);
     }
 
+    @SuppressWarnings("EnumOrdinal") // The ordinal is not stored.
     private static void encodeClOrdId(ByteCursor target, EvictedClOrdId clOrdId) {
-        target.writeByte(USES.indexOf(clOrdId.use) | (clOrdId.position == 0 ? 0 : POSITION_FLAG));
+        target.writeByte(USE_CODES[clOrdId.use.ordinal()] | (clOrdId.position == 0 ? 0 : POSITION_FLAG));
         target.writeText(clOrdId.text);
         if (clOrdId.position != 0) {
             target.writeFixed(clOrdId.position, Long.BYTES);

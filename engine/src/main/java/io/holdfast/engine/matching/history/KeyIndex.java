@@ -39,6 +39,7 @@ final class KeyIndex {
     private static final int PREALLOCATION_STEP_SIZE = 128 * 1024;
 
     private static final int QUEUE_CAPACITY = 256;
+    private static final long LONG_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
     private final PrefetchQueue ownQueue = new PrefetchQueue(QUEUE_CAPACITY);
     private final RegionView region;
@@ -242,10 +243,10 @@ final class KeyIndex {
         ownQueue.readLines();
     }
 
-    /** Copies the shard to {@link #entries}, and returns their count. */
+    /** Copies the shard to {@link #entries}, and returns their count. It also prefetches the rows by which the shard will grow. */
     private int readShard(int shard) {
         ensureCapacity(rowCounts[shard] * SLOTS_PER_PAGE);
-        prefetchShard(shard, rowCounts[shard] * SLOTS_PER_PAGE);
+        prefetchShard(shard, toNextRowCount(rowCounts[shard]) * SLOTS_PER_PAGE);
         int count = 0;
         for (int row = 0; row < rowCounts[shard]; row++) {
             long pointer = region.getReadPointer(toAddress(shard, row * SLOTS_PER_PAGE));
@@ -287,9 +288,7 @@ final class KeyIndex {
         }
         for (int row = 0; row < rowCount; row++) {
             long pointer = region.getWritePointer(toAddress(shard, row * SLOTS_PER_PAGE));
-            for (int index = 0; index < SLOTS_PER_PAGE; index++) {
-                UnsafeApi.putLong(pointer + (long) index * Long.BYTES, slots[row * SLOTS_PER_PAGE + index]);
-            }
+            UnsafeApi.copyMemory(slots, LONG_ARRAY_OFFSET + (long) row * PAGE_SIZE, null, pointer, PAGE_SIZE);
         }
         return true;
     }

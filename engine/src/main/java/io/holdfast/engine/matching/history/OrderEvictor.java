@@ -7,9 +7,8 @@ import io.holdfast.engine.matching.clordid.EvictedClOrdId.Use;
 import io.holdfast.engine.matching.order.Orders;
 import io.holdfast.engine.matching.order.SessionOrders;
 import io.holdfast.engine.memory.PrefetchQueue;
-import java.util.Arrays;
 
-/** Moves a session's finished orders out of the state, latest first. Each pass over them overlaps the cache misses of the next. */
+/** Moves a session's finished orders out of the state, latest first. A first pass overlaps their cache misses. */
 final class OrderEvictor {
     /** What an evicted ClOrdID, and an evicted order, still cost their session in the {@link HistoryIndex}. */
     private static final int INDEX_BYTES_PER_CL_ORD_ID = 10;
@@ -25,11 +24,10 @@ final class OrderEvictor {
     private final ClOrdIds clOrdIds;
     private final ClOrdIdMover mover;
     private final PrefetchQueue queue;
-    private final HistoryRecord[] records;
-    private final int[] recordOrders;
+    private final HistoryRecord record = new HistoryRecord();
+    private final int[] acceptedClOrdIds;
     private final int[] chainCursors;
     private final int[] attributeCursors;
-    private int recordCount;
 
     OrderEvictor(OrderTables state, int maxRecordCount) {
         this.state = state;
@@ -38,9 +36,7 @@ final class OrderEvictor {
         clOrdIds = state.clOrdIds();
         mover = state.clOrdIdMover();
         queue = new PrefetchQueue(8 * maxRecordCount);
-        records = new HistoryRecord[maxRecordCount];
-        Arrays.setAll(records, _ -> new HistoryRecord());
-        recordOrders = new int[maxRecordCount];
+        acceptedClOrdIds = new int[maxRecordCount];
         chainCursors = new int[maxRecordCount];
         attributeCursors = new int[maxRecordCount];
     }
@@ -48,13 +44,16 @@ final class OrderEvictor {
     /** Evicts up to {@code maxCount} records. The session must have a finished order, and no cursor may point at one. */
     void evictOrders(int sessionId, int maxCount, BlockWriter writer) {
         prefetchOrders(sessionId, maxCount);
-        collectRecords(sessionId, maxCount);
-        queue.readLines();
         writer.startBlock(sessionId, state.counters().getLastOrderId());
         int freedBytes = 0;
-        for (int index = 0; index < recordCount; index++) {
-            freedBytes += freeRecord(sessionId, records[index], recordOrders[index]);
-            writer.addRecord(records[index]);
+        int order = sessionOrders.getLastFinishedOrder(sessionId);
+        for (int count = 0; order != 0 && count < maxCount; count++) {
+            loadRecord(sessionId, order);
+            // An order whose aliases exceed the records stays the first.
+            int nextOrder = record.isContinuation ? order : sessionOrders.removeLastFinishedOrder(sessionId);
+            freedBytes += freeRecord(sessionId, order);
+            writer.addRecord(record);
+            order = nextOrder;
         }
         writer.finishBlock();
         clOrdIds.addSessionBytes(sessionId, -freedBytes);
@@ -68,15 +67,21 @@ final class OrderEvictor {
                 order != 0 && count < maxCount;
                 order = sessionOrders.getPreviousFinishedOrder(order)) {
             attributeCursors[count] = orders.getAttributesHandle(order);
-            chainCursors[count++] = orders.getClOrdId(order);
-            mover.prefetchClOrdId(orders.getClOrdId(order), queue);
+            int accepted = orders.getClOrdId(order);
+            acceptedClOrdIds[count] = accepted;
+            chainCursors[count++] = accepted;
+            mover.prefetchClOrdId(accepted, queue);
             orders.prefetchAccountOrAttributes(order, queue);
             state.orderIds().prefetchOrderId(orders.getOrderId(order), queue);
         }
-        for (int round = 1; queue.readLines() && round < PREFETCHED_CHAIN_LENGTH; round++) {
+        for (int round = 1; queue.readLines() && round <= PREFETCHED_CHAIN_LENGTH; round++) {
             for (int index = 0; index < count; index++) {
-                chainCursors[index] = mover.getNextClOrdId(chainCursors[index]);
-                mover.prefetchClOrdId(chainCursors[index], queue);
+                if (chainCursors[index] != 0) {
+                    mover.prefetchEntry(sessionId, chainCursors[index], queue);
+                    int next = mover.getNextClOrdId(chainCursors[index]);
+                    chainCursors[index] = next == acceptedClOrdIds[index] ? 0 : next;
+                    mover.prefetchClOrdId(next, queue);
+                }
                 if (attributeCursors[index] != 0) {
                     attributeCursors[index] = orders.prefetchNextAttributes(attributeCursors[index], queue);
                 }
@@ -84,30 +89,27 @@ final class OrderEvictor {
         }
     }
 
-    /** Takes the orders and their aliases off their lists. An order whose aliases exceed the records stays the first. */
-    private void collectRecords(int sessionId, int maxCount) {
-        int order = sessionOrders.getLastFinishedOrder(sessionId);
-        for (recordCount = 0; order != 0 && recordCount < maxCount; recordCount++) {
-            HistoryRecord record = records[recordCount];
-            recordOrders[recordCount] = order;
-            orders.loadFinishedOrder(order, record.order);
-            record.isPlaceholder = clOrdIds.getOrder(orders.getClOrdId(order)) == 0;
-            mover.loadAccepted(sessionId, order, record.accepted);
-            mover.prefetchEntry(record.accepted, queue);
-            int aliasLimit = record.computeAliasLimit();
-            for (record.aliasCount = 0; record.aliasCount < aliasLimit && mover.hasAlias(order); record.aliasCount++) {
-                mover.detachAlias(sessionId, order, record.aliases[record.aliasCount]);
-                mover.prefetchEntry(record.aliases[record.aliasCount], queue);
-            }
-            record.isContinuation = mover.hasAlias(order);
-            if (!record.isContinuation) {
-                order = sessionOrders.removeLastFinishedOrder(sessionId);
-            }
+    /** Fills {@link #record}. The chain keeps the aliases that do not fit. */
+    private void loadRecord(int sessionId, int order) {
+        orders.loadFinishedOrder(order, record.order);
+        int accepted = orders.getClOrdId(order);
+        record.isPlaceholder = clOrdIds.getOrder(accepted) == 0;
+        mover.loadClOrdId(sessionId, accepted, record.accepted);
+        int aliasLimit = record.computeAliasLimit();
+        int aliasCount = 0;
+        int alias = mover.getNextClOrdId(accepted);
+        for (; alias != accepted && aliasCount < aliasLimit; alias = mover.getNextClOrdId(alias)) {
+            mover.loadClOrdId(sessionId, alias, record.aliases[aliasCount++]);
+        }
+        record.aliasCount = aliasCount;
+        record.isContinuation = alias != accepted;
+        if (record.isContinuation) {
+            mover.detachAliasesBefore(accepted, alias);
         }
     }
 
     /** Returns by how many bytes the session's memory falls. */
-    private int freeRecord(int sessionId, HistoryRecord record, int order) {
+    private int freeRecord(int sessionId, int order) {
         int freedBytes = 0;
         for (int index = 0; index < record.aliasCount; index++) {
             freedBytes += evictClOrdId(sessionId, record.aliases[index]);
@@ -117,7 +119,8 @@ final class OrderEvictor {
             record.accepted.position = 0;
             return freedBytes;
         }
-        freedBytes += (record.isPlaceholder ? 0 : orders.measureBytes(order)) - INDEX_BYTES_PER_ORDER;
+        freedBytes += (record.isPlaceholder ? 0 : orders.measureBytes(order, record.order.attributes))
+                - INDEX_BYTES_PER_ORDER;
         state.depthIndex().removeClosedOrder(sessionId, order);
         orders.freeOrder(order);
         return freedBytes + evictClOrdId(sessionId, record.accepted);

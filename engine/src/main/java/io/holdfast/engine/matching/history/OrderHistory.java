@@ -157,11 +157,13 @@ public final class OrderHistory {
                                 && !clOrdIds.isReleased(clOrdId)));
     }
 
-    /** Starts the reads for the ClOrdIDs of a later request. Requires a history that is not loading, as the next three do. */
+    /** Starts the reads for the orders that a later request names. Requires a history that is not loading, as the next three do. */
     public void prefetchNamedOrders(Request request) {
         prefetchClOrdId(request.sessionId, request.clOrdId, request.sessionId);
-        if (request.isAmendment()) {
+        if (request.isAmendment() && !request.hasOnlyOrderId()) {
             prefetchClOrdId(request.sessionId, request.origClOrdId, request.sessionId);
+        } else if (request.isAmendment() && day != null) {
+            day.restorer.prefetchOrderId(request.orderId, request.sessionId);
         }
     }
 

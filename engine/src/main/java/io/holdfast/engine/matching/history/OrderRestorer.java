@@ -48,6 +48,16 @@ final class OrderRestorer {
     /** Starts the reads that {@link #restoreClOrdId} would need, and changes no state. */
     void prefetchClOrdId(int sessionId, Text text, int requesterId) {
         index.findRecords(clOrdIds.computeLongHash(sessionId, text), lookup.candidates);
+        prefetchCandidates(requesterId);
+    }
+
+    /** Like {@link #prefetchClOrdId}, for {@link #restoreOrderId}. */
+    void prefetchOrderId(long orderId, int requesterId) {
+        index.findRecordsByOrderId(orderId, lookup.candidates);
+        prefetchCandidates(requesterId);
+    }
+
+    private void prefetchCandidates(int requesterId) {
         lookup.candidates.forEachInt(record -> blocks.pollBlock(index.findBlock(record), requesterId));
     }
 

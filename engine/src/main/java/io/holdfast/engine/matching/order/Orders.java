@@ -280,9 +280,13 @@ public final class Orders extends RecordPool {
 
     /** Returns about how much memory the order takes without its ClOrdIDs. */
     public int measureBytes(int order) {
-        int byteCount = hasAccountOrAttributes(order)
-                ? RECORD_SIZE * 3 / 2 + loadAttributes(order, storedAttributes).getFieldLength()
-                : RECORD_SIZE;
+        return measureBytes(order, loadAttributes(order, storedAttributes));
+    }
+
+    /** Like {@link #measureBytes(int)}, for a caller that has loaded the order's attributes. */
+    public int measureBytes(int order, Attributes orderAttributes) {
+        int byteCount =
+                hasAccountOrAttributes(order) ? RECORD_SIZE * 3 / 2 + orderAttributes.getFieldLength() : RECORD_SIZE;
         return hasExtendedTerms(order) ? byteCount + OrderExtensions.BYTES_PER_ORDER : byteCount;
     }
 

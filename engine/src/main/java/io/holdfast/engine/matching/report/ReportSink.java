@@ -23,9 +23,6 @@ public interface ReportSink {
     /** Queues the cache lines that those of {@link #prefetchStreams} point to. */
     default void prefetchStreamEnds(int[] sessionIds, int sessionCount, PrefetchQueue queue) {}
 
-    /** Loads the memory that will hold about the next {@code reportCount} reports. */
-    default void prefetchStore(int reportCount, PrefetchQueue queue) {}
-
     /** Tells whether the session gets the reports of every firm. */
     default boolean isVenueDropCopy(int sessionId) {
         return false;

@@ -4,7 +4,10 @@ import io.holdfast.engine.matching.book.Instruments;
 import io.holdfast.engine.matching.order.Instrument;
 import io.holdfast.engine.matching.order.Request;
 import io.holdfast.engine.matching.table.ByteArrays;
+import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.HeldRequestDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
+import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import org.agrona.BitUtil;
 
 /**
@@ -131,11 +134,31 @@ public final class RequestGroup {
     }
 
     public void loadRequest(int index, Instruments instruments, Request request) {
+        loadRequest(index, getOffset(index), instruments, request);
+    }
+
+    /** Like {@link #loadRequest}, but also for the order in a HeldRequest. Returns false for any other message. */
+    public boolean tryLoadOrder(int index, Instruments instruments, Request request) {
+        int templateId = getTemplateId(index);
+        int offset = getOffset(index);
+        if (templateId == HeldRequestDecoder.TEMPLATE_ID) {
+            offset += Messages.HEADER_LENGTH
+                    + ByteArrays.getUnsignedShort(
+                            bytes, (long) offset + MessageHeaderDecoder.blockLengthEncodingOffset())
+                    + HeldRequestDecoder.requestHeaderLength();
+        } else if (templateId != OrderRequestDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        loadRequest(index, offset, instruments, request);
+        return true;
+    }
+
+    private void loadRequest(int index, int offset, Instruments instruments, Request request) {
         request.hasFinalHashes = hasFinalHashes;
         request.clOrdIdHash = getClOrdIdHash(index);
         request.clOrdIdLongHash = getClOrdIdLongHash(index);
         request.origClOrdIdHash = getOrigClOrdIdHash(index);
-        request.decodeRequest(bytes, getOffset(index));
+        request.decodeRequest(bytes, offset);
         request.instrument = instruments.findInstrument(request.symbol, getInstrumentIndex(index), definitionCount);
         instruments.applyIdentifiers(request);
     }

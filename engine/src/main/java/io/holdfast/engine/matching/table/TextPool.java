@@ -44,6 +44,9 @@ public final class TextPool extends RecordTable {
     /** How many texts of each word count were added since the last {@link #prefetchNewTexts}, which expects as many. */
     private final int[] addedCounts = new int[Text.MAX_WORD_COUNT + 1];
 
+    /** With the header, of the longest text that was added between the last two calls of {@link #prefetchNewTexts}. */
+    private int prefetchedWordCount = TYPICAL_WORD_COUNT;
+
     public TextPool(StateMemory memory, String name) {
         super(memory, name, Long.BYTES);
         Arrays.setAll(freedHandles, _ -> new FreedHandles());
@@ -137,29 +140,30 @@ public final class TextPool extends RecordTable {
         return next < getEndHandle() ? next : 0;
     }
 
-    /** Covers both cache lines of a text of up to 24 bytes, without reading its length. */
+    /** Covers both cache lines of a text that is no longer than the recent ones, without reading its length. */
     public void prefetchText(int handle, PrefetchQueue queue) {
         prefetchRecord(handle, queue);
-        prefetchRecord(handle + TYPICAL_WORD_COUNT - 1, queue);
+        prefetchRecord(handle + prefetchedWordCount - 1, queue);
     }
 
-    /** Queues the lines of about the next {@code count} new texts, and passes those that come from a free list to {@code reuse}. */
+    /** Queues the lines of up to {@code count} new texts of each size, and passes those that come from a free list to {@code reuse}. */
     public void prefetchNewTexts(int count, PrefetchQueue queue, HandlePrefetcher reuse) {
-        int remainingCount = count;
+        int newWordCount = 0;
         for (int wordCount = 1; wordCount <= Text.MAX_WORD_COUNT; wordCount++) {
-            FreedHandles freed = freedHandles[wordCount];
-            int reusedCount = Math.min(freed.getCount(), Math.min(count, 2 * addedCounts[wordCount]));
-            for (int depth = 0; depth < reusedCount; depth++) {
-                prefetchText(freed.peekHandle(depth), queue);
-                reuse.prefetchHandle(freed.peekHandle(depth), queue);
+            if (addedCounts[wordCount] != 0) {
+                prefetchedWordCount = Math.max(TYPICAL_WORD_COUNT, 1 + wordCount);
+                FreedHandles freed = freedHandles[wordCount];
+                int expectedCount = Math.min(count, 2 * addedCounts[wordCount]);
+                int reusedCount = Math.min(freed.getCount(), expectedCount);
+                for (int depth = 0; depth < reusedCount; depth++) {
+                    prefetchText(freed.peekHandle(depth), queue);
+                    reuse.prefetchHandle(freed.peekHandle(depth), queue);
+                }
+                newWordCount += (expectedCount - reusedCount) * (1 + wordCount);
+                addedCounts[wordCount] = 0;
             }
-            remainingCount -= reusedCount;
-            addedCounts[wordCount] = 0;
         }
-        prefetchRange(
-                (long) getEndHandle() * Long.BYTES,
-                Math.max(0, remainingCount) * TYPICAL_WORD_COUNT * Long.BYTES,
-                queue);
+        prefetchRange((long) getEndHandle() * Long.BYTES, newWordCount * Long.BYTES, queue);
     }
 
     /** Returns the handle of the next text that does not come from a free list. */
