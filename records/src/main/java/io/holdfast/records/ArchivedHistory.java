@@ -27,6 +27,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of one session on one archived date. A first pass finds their numbers, which follow them in the files. */
 final class ArchivedHistory {
@@ -67,23 +68,63 @@ final class ArchivedHistory {
     void addLaterAmendments(Archive archive) {
         List<ArchiveFile> laterDays = archive.listFilesAfter(reader.getLastDayNumber());
         int sessionId = sessions.findSessionId(senderCompId);
+        List<TrailMerger.Numbering> laterNumberings = new ArrayList<>();
         amender.markSealed();
         for (int index = 0;
                 index < Math.min(laterDays.size(), MAX_LATER_DAY_COUNT) && amender.awaitsAmendments();
                 index++) {
             ArchiveFile file = laterDays.get(index);
             if (file.day().dayNumber() != reader.getLastDayNumber() + 1 + index) {
-                return;
+                break;
             }
+            Pass pass = new Pass(laterNumberings::add, /* onReport= */ null);
             try {
-                isComplete &= archive.readDay(
-                        file,
-                        new SessionIdentities(),
-                        (message, _) -> amender.addAmendment(message, sessionId, /* isOfDay= */ false));
+                isComplete &= archive.readDay(file, new SessionIdentities(), (message, isOfDay) -> {
+                    amender.addAmendment(message, sessionId, /* isOfDay= */ false);
+                    pass.onItem(message, isOfDay);
+                });
             } catch (CommandException _) {
                 // A damaged later day leaves the doubt, which fails the command after its output.
+                break;
+            }
+        }
+        long closeTimeNs = archive.getCatalog()
+                .closeTimes()
+                .getTimeNs(reader.getFiles().getLast().day());
+        amender.findContinuedSeqNum()
+                .ifPresent(seqNum -> addContinuedNumberings(laterNumberings, seqNum, sessionId, closeTimeNs));
+    }
+
+    /**
+     * A gateway that was lost at the seal and has kept the session commits its journal as a later day's runs. Those from {@code firstSeqNum}
+     * on are of this date, up to a reset, a repeat or a response after the close. A run of later reports has no effect.
+     */
+    private void addContinuedNumberings(
+            List<TrailMerger.Numbering> laterNumberings, long firstSeqNum, int sessionId, long closeTimeNs) {
+        long nextSeqNum = firstSeqNum;
+        for (TrailMerger.Numbering numbering : laterNumberings) {
+            long endSeqNum;
+            boolean isOfDate;
+            switch (numbering) {
+                case TrailMerger.Run run -> {
+                    endSeqNum = run.firstSeqNum() + run.endIndex() - run.firstIndex();
+                    isOfDate = !run.isPossResend();
+                }
+                case TrailMerger.LocalMessage(StoredMessage message) -> {
+                    endSeqNum = message.seqNum() + 1;
+                    isOfDate = !message.isPossResend()
+                            && new AuditRecord(sessions, delays, sessionId, message).getTransactTimeNs() <= closeTimeNs;
+                }
+            }
+            if (endSeqNum <= firstSeqNum && nextSeqNum == firstSeqNum) {
+                // The files of two days overlap.
+                continue;
+            }
+            if (!isOfDate || endSeqNum <= nextSeqNum) {
                 return;
             }
+            addNumbering(numbering);
+            nextSeqNum = endSeqNum;
         }
     }
 
@@ -166,15 +207,15 @@ final class ArchivedHistory {
         private final ReportDecoder report = new ReportDecoder();
         private final Consumer<TrailMerger.Numbering> onNumbering;
 
-        /** Gets each report of the date, with the number of the session's reports so far. */
-        private final ObjLongConsumer<DirectBuffer> onReport;
+        /** Gets each report of the date, with the number of the session's reports so far. Null if only the numberings are needed. */
+        private final @Nullable ObjLongConsumer<DirectBuffer> onReport;
 
         private int nextRecipientId = NO_RECIPIENT;
         private final Map<Long, List<DirectBuffer>> localMessagesByRun = new HashMap<>();
         private long reportCount;
         private long foundBaseIndex = -1;
 
-        Pass(Consumer<TrailMerger.Numbering> onNumbering, ObjLongConsumer<DirectBuffer> onReport) {
+        Pass(Consumer<TrailMerger.Numbering> onNumbering, @Nullable ObjLongConsumer<DirectBuffer> onReport) {
             this.onNumbering = onNumbering;
             this.onReport = onReport;
         }
@@ -194,7 +235,8 @@ final class ArchivedHistory {
                 }
                 case ReportDecoder.TEMPLATE_ID -> {
                     report.wrapAndApplyHeader(message, 0, header);
-                    if (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId) {
+                    if (onReport != null
+                            && (recipientId == NO_RECIPIENT ? isReportFor(sessionId) : recipientId == sessionId)) {
                         reportCount++;
                         if (isOfDay) {
                             onReport.accept(message, reportCount);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -94,6 +95,10 @@ final class TrailAmender {
     boolean awaitsAmendments() {
         return unclosedEpochs.awaitsAnyRecord()
                 || (!unsentRanges.isEmpty() && unsentRanges.getLast().lateEpoch() == UnsentNumbers.EPOCH_OF_SEAL);
+    }
+
+    OptionalLong findContinuedSeqNum() {
+        return unclosedEpochs.findContinuedSeqNum();
     }
 
     /** Tells whether the broker may not have got a line that {@link #readMessages} has passed on for {@code message}. */

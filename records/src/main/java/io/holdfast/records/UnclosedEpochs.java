@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -61,6 +62,14 @@ final class UnclosedEpochs {
     boolean awaitsRecords(int epoch) {
         UnclosedEpochDecoder record = recordsByEpoch.get(epoch);
         return record != null && record.awaitsRecords() == Flag.TRUE && !continuedEpochs.contains(epoch);
+    }
+
+    /** Returns the next number at this date's seal of an epoch whose gateway was lost then, unless another has since taken it over. */
+    OptionalLong findContinuedSeqNum() {
+        return recordsByEpoch.values().stream()
+                .filter(record -> record.storedAtSeal() == Flag.TRUE)
+                .mapToLong(UnclosedEpochDecoder::firstSeqNum)
+                .findFirst();
     }
 
     boolean awaitsAnyRecord() {

@@ -70,11 +70,16 @@ class AuditAfterTakeoverTest {
         TestCluster.waitUntil("the gateway counts as lost", () -> runAudit().exitCode() != 0);
         closeDaysAroundReturnOfGateway(directory);
 
-        assertThat(readAudit("--date=2020-01-02", "--archive=" + directory)).contains(receivedMessages.getLast());
+        List<String> nextDateMessages = readAudit("--date=2020-01-02", "--archive=" + directory);
         String output = runAudit("--date=2020-01-01", "--archive=" + directory).assertExitCode(1);
         assertThat(output).contains("that only its journal or a later date has");
+        assertThat(parseMessages(output))
+                .containsSubsequence(receivedMessages.stream()
+                        .filter(message -> message.contains("|380=4|") || message.contains("|17=P"))
+                        .toList());
         KnownIssue.expectFailure(
-                "audit trail", () -> assertThat(output).as("audit trail").contains("|380=4|"));
+                "the next date",
+                () -> assertThat(nextDateMessages).as("the next date").doesNotContain(receivedMessages.getLast()));
     }
 
     /** Copies the two days to {@code directory}, as 2020-01-01 and 2020-01-02. */
