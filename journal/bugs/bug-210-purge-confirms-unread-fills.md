@@ -6,8 +6,10 @@
 
 **Cause.** The purge went up to the delivered position, and confirmed everything before a purged report.
 
-**Fix.** From cluster version 6 it stops at the first unconfirmed report that it keeps. To stop at the confirmed position failed: it freed nothing of a flood that was never confirmed. A session's change of firm or kind requires the confirmed position.
+**Fix.** From cluster version 6 a purge confirms no report that it keeps. A repeat numbers all reports through the last purged one and sends them as a resend, which gap-fills the purged ones.
+To stop at the confirmed position failed, and so did stopping at the first unconfirmed report that stays: neither freed anything of a flood that was never confirmed.
+A session's change of firm or kind requires the confirmed position.
 
-**Test.** `ReportRepairTest.purgeStopsAtAnUnconfirmedReportThatStays`.
+**Test.** `ReportRepairTest.purgeKeepsAnUnconfirmedReportAndContinuesBehindIt` and `ConfirmationScenarioTest.repeatsTheUnconfirmedReportsAmongPurgedOnes`.
 
-**Cost.** A purge frees nothing behind an unconfirmed report on an accepted order.
+**Cost.** Such a repeat uses a MsgSeqNum for each purged report.

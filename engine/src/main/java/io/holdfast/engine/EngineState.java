@@ -123,7 +123,7 @@ final class EngineState {
                 matching::removeSubscriptions,
                 listener);
         this.logons = new LogonApplier(directory, sessions, numbering, movingSessions, listener);
-        this.purger = new ReportPurger(memory, directory, sessions, streams, store.getSegments());
+        this.purger = new ReportPurger(memory, directory, sessions, streams, runs, store.getSegments());
         store.setPurgedRecords(purger);
         store.setHistoryForked(matching.getControls()::hasSkippedIds);
         this.dropCopyScopes = new DropCopyScopes(memory, directory, sessions, streams);

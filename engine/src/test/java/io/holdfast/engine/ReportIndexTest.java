@@ -15,7 +15,6 @@ import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.RequestType;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -110,14 +109,7 @@ class ReportIndexTest {
         }
 
         assertThat(countSavedBytes()).isGreaterThan(7 * 1400);
-        // The silent session keeps every answer behind its first unconfirmed acknowledgement.
-        List<String> expectedMessages = new ArrayList<>(silent.session.resendAll());
-        assertThat(expectedMessages).hasSize(2380 + 39);
-        for (int round = 0, answerIndex = 0; round < 39; round++) {
-            answerIndex += round * 3 + 1;
-            expectedMessages.remove(answerIndex);
-        }
-        assertThat(confirming.session.resendAll()).hasSize(2380).isEqualTo(expectedMessages);
+        assertThat(confirming.session.resendAll()).hasSize(2380).isEqualTo(silent.session.resendAll());
     }
 
     private long countSavedBytes() {

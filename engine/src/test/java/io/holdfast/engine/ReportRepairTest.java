@@ -239,13 +239,13 @@ class ReportRepairTest {
     }
 
     @Test
-    void purgeStopsAtAnUnconfirmedReportThatStays() {
+    void purgeKeepsAnUnconfirmedReportAndContinuesBehindIt() {
         Member member = new Member(ClusterVersion.V6);
         TestSession flooder = member.addFlood(/* confirmedIndex= */ 1803);
 
         member.purgeFlood(flooder);
 
-        assertThat(flooder.resendAll()).hasSize(4 + 600).contains("1806=1805");
+        assertThat(flooder.resendAll()).containsExactly("2=1", "603=602", "1204=1203", "1805=1804", "2405=2404");
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.simulation.SessionVenue.Policy;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,6 +251,41 @@ class ConfirmationScenarioTest {
         venue.runForMs(1000);
 
         assertThat(String.join("", listRepeatedQuantities())).isEqualTo(expectedQuantities);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsTheUnconfirmedReportsAmongPurgedOnes(boolean isReset) {
+        venue.requestOrdStatus();
+        venue.fillOrder(1);
+        venue.requestOrdStatus();
+        venue.fillOrder(1);
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.purgeFirm();
+
+        if (isReset) {
+            venue.logOnWithReset(PRIMARY);
+        } else {
+            int nextSeqNum = venue.broker.getNextSeqNum();
+            venue.broker.tryLogOn(PRIMARY, 1, "141=N");
+            int logoutSeqNum = getSeqNum(venue.waitForMessage("35=5"));
+            venue.broker.setNextSeqNum(nextSeqNum);
+            venue.logOn(PRIMARY);
+            venue.broker.sendMessage("2", "7=" + (logoutSeqNum + 1) + "|16=0");
+        }
+        venue.runForMs(1000);
+
+        // The report behind the reply may pass the resend.
+        assertThat(venue.broker.listMessages("97=Y").stream()
+                        .sorted(Comparator.comparingInt(SessionVenue::getSeqNum))
+                        .map(report -> getField(report, 150) + getField(report, 14))
+                        .distinct())
+                .containsExactly("00", "F1", "F2");
+        assertThat(venue.requestOrdStatus()).isEqualTo("1");
+        venue.logOutWithConfirmation();
+        venue.logOnWithReset(PRIMARY);
+        assertThat(venue.listAllMessages()).hasSize(1);
     }
 
     @Test

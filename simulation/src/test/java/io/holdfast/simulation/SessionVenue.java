@@ -12,6 +12,7 @@ import io.holdfast.platform.simulation.Simulator;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FixVersion;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
+import io.holdfast.protocol.sbe.PurgeFirmReportsEncoder;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
 import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
 import java.util.List;
@@ -155,6 +156,19 @@ final class SessionVenue {
     void defineSession(SessionDefinition session) {
         UnsafeBuffer command = new UnsafeBuffer(new byte[SessionDefinition.MAX_ENCODED_LENGTH]);
         assertThat(tryCommitCommand(command, session.encodeCommand(command, 0))).isTrue();
+    }
+
+    /** Disables the broker's session for the purge, and enables it again. */
+    void purgeFirm() {
+        defineSession(definition.withAccess(false, definition.passwordHash()));
+        UnsafeBuffer command = new UnsafeBuffer(new byte[SessionDefinition.MAX_ENCODED_LENGTH]);
+        int length = new PurgeFirmReportsEncoder()
+                .wrapAndApplyHeader(command, 0, new MessageHeaderEncoder())
+                .firm(definition.firm())
+                .limit();
+        assertThat(tryCommitCommand(command, length)).isTrue();
+        runForMs(1000);
+        defineSession(definition);
     }
 
     void haltInstrument() {

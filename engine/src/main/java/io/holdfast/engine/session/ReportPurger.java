@@ -26,6 +26,7 @@ public final class ReportPurger implements PurgedRecords {
     private final SessionDirectory directory;
     private final SessionTable table;
     private final ReportStreams streams;
+    private final SequenceRuns runs;
     private final SegmentTable segments;
     private final LongTable purgedSessionFlags;
 
@@ -34,12 +35,14 @@ public final class ReportPurger implements PurgedRecords {
             SessionDirectory directory,
             SessionTable table,
             ReportStreams streams,
+            SequenceRuns runs,
             SegmentTable segments) {
         this.cursor = new LongTable(memory, "purge.cursor", COLUMN_COUNT);
         this.purgedSessionFlags = new LongTable(memory, "purge.sessions", 1);
         this.directory = directory;
         this.table = table;
         this.streams = streams;
+        this.runs = runs;
         this.segments = segments;
     }
 
@@ -89,16 +92,14 @@ public final class ReportPurger implements PurgedRecords {
                 streams.findReportIndex(sessionId, cursor.getValue(0, START_POSITION)));
         long endIndex = Math.min(firstIndex + VISITS_PER_STEP, table.getDeliveredReportIndex(sessionId) + 1);
         for (long reportIndex = firstIndex; reportIndex < endIndex; reportIndex++) {
-            if (reportIndex > table.getWaivableReportIndex(sessionId) + 1) {
-                // An earlier report is unconfirmed and stays, so a repeat needs all from there on.
-                purgedSessionFlags.setFlag(sessionId, 0, true);
-                moveToSession(sessionId + 1);
-                return false;
-            }
             if (streams.tryPurgeReport(sessionId, reportIndex, cursor.getValue(0, START_POSITION))) {
                 segments.addPurgedRecord(streams.getLocator(sessionId, reportIndex));
-                // A purged report cannot be repeated.
-                table.confirmations.waiveReports(sessionId, reportIndex);
+                // A purged report cannot be repeated, and an earlier one that is unconfirmed must be.
+                if (reportIndex > table.getWaivableReportIndex(sessionId) + 1) {
+                    runs.onReportPurged(sessionId, reportIndex);
+                } else {
+                    table.confirmations.waiveReports(sessionId, reportIndex);
+                }
             }
         }
         purgedSessionFlags.setFlag(sessionId, 0, true);

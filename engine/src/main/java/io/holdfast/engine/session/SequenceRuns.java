@@ -66,6 +66,10 @@ public final class SequenceRuns {
     private final LongTable header;
     private final LongTable deliveredSeqNums;
     private final LongTable notices;
+
+    /** From cluster version 6: the last report that was purged behind an unconfirmed one. */
+    private final LongTable lastPurgedIndexes;
+
     private final ReportStreams streams;
     private final SegmentTable segments;
     private final RunRecorder recorder;
@@ -94,6 +98,7 @@ public final class SequenceRuns {
         this.header = new LongTable(memory, "sequence-runs.header", COLUMN_COUNT);
         this.deliveredSeqNums = new LongTable(memory, "sequence-runs.delivered", 1);
         this.notices = new LongTable(memory, "sequence-runs.notices", NOTICE_COLUMN_COUNT);
+        this.lastPurgedIndexes = new LongTable(memory, "sequence-runs.last-purged", 1);
         this.streams = streams;
         this.segments = segments;
     }
@@ -253,13 +258,18 @@ public final class SequenceRuns {
         return run == getEndRun(sessionId) ? Long.MAX_VALUE : Math.max(seqNum, getField(sessionId, run, FIRST_SEQ_NUM));
     }
 
+    /** Only a resend can skip a purged report, so every renumbering includes the reports through {@code reportIndex}. */
+    void onReportPurged(int sessionId, long reportIndex) {
+        lastPurgedIndexes.raiseValue(sessionId, 0, reportIndex);
+    }
+
     UndeliveredRuns findUndeliveredRuns(int sessionId, long deliveredReportIndex) {
         long endRun = notices.getValue(sessionId, NOTICE_END_RUN);
         long firstSeqNum = getDeliveredSeqNum(sessionId) + 1;
         long firstRun = Math.max(
                 findRun(sessionId, firstSeqNum),
                 Math.max(notices.getValue(sessionId, FIRST_RENUMBERED_RUN), endRun - MAX_RENUMBERED_RUN_COUNT));
-        long lastReportIndex = deliveredReportIndex;
+        long lastReportIndex = Math.max(deliveredReportIndex, lastPurgedIndexes.getValue(sessionId, 0));
         long localMessageCount = 0;
         for (long run = firstRun; run < endRun; run++) {
             if (isLocalMessage(sessionId, run)) {

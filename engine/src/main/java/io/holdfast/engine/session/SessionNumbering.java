@@ -453,6 +453,9 @@ public final class SessionNumbering {
                 undelivered,
                 reportIndex -> numberReports(sessionId, reportIndex),
                 count -> rows.takeSeqNums(sessionId, count));
+        if (table.waivesOnlyConfirmed()) {
+            numberReports(sessionId, table.getDeliveredReportIndex(sessionId) + undelivered.reportCount());
+        }
         unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
     }
 
