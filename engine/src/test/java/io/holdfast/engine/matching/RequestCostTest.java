@@ -290,17 +290,20 @@ class RequestCostTest {
         assertThat(submitFillOrKill(ORDER_COUNT, 100)).hasSize(1 + 2 + 2 * ORDER_COUNT);
     }
 
-    /** An index of the session's orders would take over 16 bytes for each. */
+    /** An index of the session's carried-over orders would take over 16 bytes for each. */
     @Test
     void cancelByAnUnknownOrderIdIndexesNoOrders() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            fixture.submitRequests(createSell(MAKER, "o" + index, 1, 1).withTimeInForce(GOOD_TILL_CANCEL));
+        }
+        fixture.engine.closeDay();
         enterSellOrders(TAKER, 1, 1);
-        enterSellOrders(MAKER, ORDER_COUNT, 1);
-        fixture.submitRequests(createCancel(2, "first", "").withOrderNumber(1));
+        fixture.submitRequests(createCancel(2, "first", "").withOrderNumber(ORDER_COUNT + 1));
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
 
         List<TestReport> reports =
-                fixture.submitRequests(createCancel(MAKER, "c", "").withOrderNumber(1));
+                fixture.submitRequests(createCancel(MAKER, "c", "").withOrderNumber(ORDER_COUNT + 1));
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(16L * ORDER_COUNT);
         assertThat(reports).map(TestReport::reason).containsExactly(Reason.UNKNOWN_ORDER);
