@@ -53,7 +53,7 @@ Moving work does not help a leader at the venue's peak, whose backlog is mostly 
 
 | option | outcome |
 | --- | --- |
-| Evict an order at once, while its lines are cached, into a buffer of its session | Not built. It would save about 7 of the 12 added lines, but each cancel that crosses a fill would restore an order. |
+| Evict an order at once, while its lines are cached, into a buffer of its session | Not built. It would save about 7 of the 12 added lines, but each cancel that crosses a fill would restore an order. [A later profile](match-thread-headroom.md) bounds the gain at 9%. |
 | Start evicting after 10 million requests instead of 500,000 | Not built. A larger day would pay at its peaks and still keep that memory. |
 | A request rate in the rules, above which nothing is evicted | Not built. It suits one machine. |
 | The leader logs a pause | Not built. At the limit of memory it would alternate between no eviction and four times the usual amount. |
