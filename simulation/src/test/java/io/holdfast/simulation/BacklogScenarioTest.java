@@ -104,6 +104,70 @@ class BacklogScenarioTest {
         assertThat(light.maxResponseNs).isLessThan(MAX_WAIT_NS);
     }
 
+    /** A cancel of a live order ends the deferral of its session's records only while the leader waits for an outage's backlog. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesALightFirmBesideABacklogThatAFloodKeepsStanding(boolean cancelsInOutage) {
+        String liveClOrdId = heavy.queueRequest("D", "38=1|40=2|44=1");
+        runStep();
+        leaveStandingBacklog(cancelsInOutage);
+        int refusedCount = light.refusedCount;
+        light.maxOutcomeNs = 0;
+
+        heavy.queueRequest("F", "41=" + liveClOrdId);
+        offerLoad("G", 2 * CAPACITY, /* durationS= */ 3);
+
+        assertThat(gateway.getGauge("gateway_uncommitted_record_bytes")).isGreaterThan(MAX_BACKLOG_BYTES);
+        assertThat(light.refusedCount).isEqualTo(refusedCount);
+        assertThat(light.maxOutcomeNs).isBetween(1L, SECOND_NS);
+        waitForOutcomes();
+    }
+
+    /** The light firm's next Logon needs its closing record, which also carries a cancel-on-disconnect. */
+    @Test
+    void commitsALightFirmsDisconnectAheadOfAStandingBacklog() {
+        leaveStandingBacklog(/* cancelsInOutage= */ false);
+        heavy.broker.closeConnection();
+        venue.runForMs(200);
+
+        light.broker.closeConnection();
+        light.broker.tryLogOn(SessionVenue.PRIMARY, light.broker.getNextSeqNum(), "141=N");
+        venue.runForMs(1000);
+
+        assertThat(light.broker.listMessages("35=A")).hasSize(1);
+        assertThat(gateway.getGauge("gateway_uncommitted_record_bytes")).isGreaterThan(MAX_BACKLOG_BYTES);
+    }
+
+    /** The disconnected session's records are deferred, and its Logon must not pass them. */
+    @Test
+    void logsAFloodingSessionOnAgainOnlyAfterItsRecords() {
+        leaveStandingBacklog(/* cancelsInOutage= */ false);
+        heavy.broker.closeConnection();
+        venue.runForMs(2000);
+
+        heavy.broker.tryLogOn(SessionVenue.PRIMARY, heavy.broker.getNextSeqNum(), "141=N");
+        venue.runForMs(500);
+        assertThat(heavy.broker.listMessages("35=A")).isEmpty();
+
+        venue.cluster.matchers.forEach(matcher -> matcher.setApplyCost(0));
+        venue.runForMs(1400);
+        assertThat(heavy.broker.listMessages("35=A")).hasSize(1);
+    }
+
+    /** Returns once the light firm is served again. */
+    private void leaveStandingBacklog(boolean cancelsInOutage) {
+        String liveClOrdId = heavy.queueRequest("D", "38=1|40=2|44=1");
+        runStep();
+        limitCapacity();
+        venue.pauseMatchers();
+        offerLoad("G", 2 * CAPACITY, /* durationS= */ 3);
+        if (cancelsInOutage) {
+            heavy.queueRequest("F", "41=" + liveClOrdId);
+        }
+        venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
+        offerLoad("G", 2 * CAPACITY, /* durationS= */ cancelsInOutage ? 14 : 4);
+    }
+
     /** A round trip's refusals exceed the record stream's own window. */
     @Test
     void acceptsAFirmsReplacesAgainAfterAnOutage() {

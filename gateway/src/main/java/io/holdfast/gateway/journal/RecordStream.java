@@ -67,6 +67,7 @@ public final class RecordStream {
     /** Where entries of the previous process may be missing. A journal without a mark may have lost those at its end. */
     private final long damagePosition;
 
+    private boolean isBacklogStanding;
     private boolean mayPassDamage;
     private boolean isBypassed;
     private long bypassedPosition;
@@ -188,19 +189,36 @@ public final class RecordStream {
 
     /** Tells whether an untransmitted entry of the session must precede its requests and Logons. */
     public boolean isSessionBlocked(int sessionId) {
-        return transmitPosition < unreleased.getTail() && !isBarrierPassed(barriers.getSessionPosition(sessionId));
+        if (transmitPosition >= unreleased.getTail()) {
+            return false;
+        }
+        long position = barriers.getSessionPosition(sessionId);
+        return isDeferred(sessionId) ? !isTransmitted(position) : !isBarrierPassed(position);
     }
 
-    /** Lets the other sessions pass the entries of {@code sessionId} from {@code startPosition} on, while they wait for an outage's. */
+    /** A <em>standing</em> backlog is a long one for which no leader holds back the other gateways' orders. */
+    public void setBacklogStanding(boolean isStanding) {
+        isBacklogStanding = isStanding;
+    }
+
+    public boolean isBacklogStanding() {
+        return isBacklogStanding;
+    }
+
+    /** Lets the other sessions pass the entries of {@code sessionId} from {@code startPosition} on, while they wait for an outage's or a standing backlog. */
     public boolean tryDeferSession(int sessionId, long startPosition) {
-        if (isRecovered() && !isTransmitted(barriers.getSharedPosition())) {
+        if (isRecovered() && (isBacklogStanding || !isTransmitted(barriers.getSharedPosition()))) {
             deferred.addSession(sessionId, startPosition, transmitPosition, sentPosition);
         }
         return isDeferred(sessionId);
     }
 
-    /** From now on, no request is transmitted before the session's entries. */
+    /** From now on, no request is transmitted before the session's entries, unless the backlog is standing. */
     public void endDeferral(int sessionId) {
+        if (isBacklogStanding) {
+            // The other sessions' cancels and disconnects would wait for all of it, while their orders trade.
+            return;
+        }
         if (isDeferred(sessionId)) {
             blockAllRequests();
         }

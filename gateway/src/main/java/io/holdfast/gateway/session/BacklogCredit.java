@@ -29,6 +29,9 @@ final class BacklogCredit {
     /** An outage's backlog must shrink by one byte for this many committed ones. */
     private static final int RECOVERY_DIVISOR = 8;
 
+    /** It lets every session examine the requests that it has received during the outage. */
+    private static final long RECOVERY_END_DELAY_NS = 200_000_000L;
+
     private final ClusterClient client;
     private final RecordStream records;
 
@@ -41,6 +44,8 @@ final class BacklogCredit {
     private long limitBytes = MIN_LIMIT_BYTES;
     private long outageBytes;
     private boolean isInOutage;
+    private long recoveringNs;
+    private long outageEndPosition;
     private long deniedIntervalCount;
     private boolean hasDeniedCredit;
     private long saturationEndNs;
@@ -49,6 +54,7 @@ final class BacklogCredit {
         this.client = client;
         this.records = records;
         intervalStartNs = nowNs;
+        recoveringNs = nowNs;
     }
 
     /** {@code byteCount} is negative for cancels and replaces that have been transmitted or answered. */
@@ -73,7 +79,27 @@ final class BacklogCredit {
         return hasCredit;
     }
 
+    /** Tells whether an outage has left a standing backlog in which the records of {@code firm} alone exceed the limit. */
+    boolean isFlooding(FirmQueue firm) {
+        return records.isBacklogStanding()
+                && outageBytes > 0
+                && firm.recordBytes.estimateBytes(records.getTransmitPosition()) > limitBytes;
+    }
+
+    /** Returns the end of the record stream at the end of the last outage. */
+    long getOutageEndPosition() {
+        return outageEndPosition;
+    }
+
     void pollTimer(long nowNs) {
+        if (client.getStallNs() >= Deadlines.MIN_OUTAGE_NS) {
+            outageEndPosition = records.getEndPosition();
+            recoveringNs = nowNs;
+        } else if (client.isLimitedToRecords()) {
+            recoveringNs = nowNs;
+        }
+        records.setBacklogStanding(nowNs - recoveringNs >= RECOVERY_END_DELAY_NS
+                && records.getEndPosition() - records.getTransmitPosition() > limitBytes / 2);
         // Each stall would admit another part of a flood, whose responses are late already.
         isInOutage = client.isLimitedToRecords()
                 || client.getStallNs() >= (isSaturated() ? Deadlines.MIN_OUTAGE_NS : Deadlines.MIN_LEADER_WAIT_NS);

@@ -131,6 +131,15 @@ final class OrderFlow {
         return deferrer;
     }
 
+    /** See {@link BacklogCredit#isFlooding}. */
+    boolean isFirmFlooding() {
+        return credit.isFlooding(firm);
+    }
+
+    long getOutageEndPosition() {
+        return credit.getOutageEndPosition();
+    }
+
     boolean isEmpty() {
         return queue.isEmpty();
     }

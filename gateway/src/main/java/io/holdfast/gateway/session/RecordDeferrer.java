@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Lets the other sessions pass one session's long backlog of records, as far as none of them and no queued request may cancel a
- * live order. The session's own requests wait for those records.
+ * live order. The session's own requests wait for those records. In a standing backlog, the others pass all that a flooding firm has added since the outage.
  */
 final class RecordDeferrer {
     /** For each request that a gateway may have in flight, so 256 KiB in all. A shorter backlog delays the others by about one commit. */
@@ -48,6 +48,7 @@ final class RecordDeferrer {
         this.deferredBacklogs = deferredBacklogs;
         this.sessionId = sessionId;
         futileStartPosition = records.getEndPosition();
+        wasDeferred = isDeferred();
     }
 
     boolean isDeferred() {
@@ -78,12 +79,21 @@ final class RecordDeferrer {
     /** Starts or ends the deferral of a connected session. */
     void pollBacklog(OrderFlow flow, ReportedOrders orders, long sentReportIndex) {
         cancels.releaseIfCommitted();
+        if (!isDeferred() && !records.isTransmitted(futileEndPosition) && flow.isFirmFlooding()) {
+            deferRecords(Math.min(futileStartPosition, flow.getOutageEndPosition()));
+        }
         if (!isDeferred() && (futileBytes < minDeferredBytes || records.isTransmitted(futileEndPosition))) {
             return;
         }
         if (hasUrgentRequest(flow, orders, sentReportIndex)) {
             records.endDeferral(sessionId);
-        } else if (!isDeferred() && records.tryDeferSession(sessionId, futileStartPosition)) {
+        } else if (!isDeferred() && !records.isTransmitted(records.getBarriers().getSharedPosition())) {
+            deferRecords(futileStartPosition);
+        }
+    }
+
+    private void deferRecords(long startPosition) {
+        if (records.tryDeferSession(sessionId, startPosition)) {
             deferredBacklogs.increment();
             wasDeferred = true;
         }
