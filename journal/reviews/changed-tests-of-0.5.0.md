@@ -61,3 +61,6 @@ The model of the last section made these changes, so they have had no review.
 | `AuditAfterResetTest.printsSeqNumThatWasResent` | After a kill, the expected exit code follows from the matchers' backlog of the session before the reset. |
 | `TradesTest` | It asserts the order of the feed's messages up to the trade cancel, and up to the new definition. |
 | The refills beyond 10,000 a second, the daily limit in a long uncross, C1 characters, `export` after a loss and a late expiry's date | Fixed, as bugs 270, 153, 171, 245 and 246. `IcebergTest` no longer requires that 500 FOK orders without credit all execute: no bound on the trades can keep both that and "every refill goes behind its price level". |
+
+With these checks, 418 of the first 420 market seeds pass, and 48 of those 420 change the calendar. Neither failure is in CI's range. In 40000000212 a day order fills 2 ms before a close that an outage has
+deferred by 1.4 s. That fits the rule of bug 150, which the check of a fill after the close does not know. 40000000245 has a late response after a matcher's pause, and is not traced.
