@@ -13,6 +13,7 @@ second's commits of records is deferred from the outage's end on, whatever it ha
 
 **Rejected:** Draining faster alone. The outage's own 120 MB take that engine most of a minute even without further input.
 
-**Test:** `BacklogScenarioTest.servesALightFirmBesideABacklogThatAFloodKeepsStanding`, `commitsALightFirmsDisconnectAheadOfAStandingBacklog` and `logsAFloodingSessionOnAgainOnlyAfterItsRecords`.
+**Test:** `BacklogScenarioTest.servesALightFirmBesideABacklogThatAFloodKeepsStanding`, `servesALightFirmAfterACancelBehindAStandingBacklog`,
+`commitsALightFirmsDisconnectAheadOfAStandingBacklog` and `logsAFloodingSessionOnAgainOnlyAfterItsRecords`.
 
 **Cost:** Orders of the same gateway can trade with an order whose cancel waits behind its own firm's flood, as those of other gateways could.

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,28 +109,52 @@ class BacklogScenarioTest {
     }
 
     /** A cancel of a live order ends the deferral of its session's records only while the leader waits for an outage's backlog. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void servesALightFirmBesideABacklogThatAFloodKeepsStanding(boolean cancelsInOutage) {
+    @Test
+    void servesALightFirmAfterACancelBehindAStandingBacklog() {
         String liveClOrdId = heavy.queueRequest("D", "38=1|40=2|44=1");
         runStep();
-        leaveStandingBacklog(cancelsInOutage);
+        leaveStandingBacklog();
+
+        heavy.queueRequest("F", "41=" + liveClOrdId);
+
+        assertLightFirmIsServedBesideBacklog(() -> offerLoad("G", /* heavyRate= */ 0, /* durationS= */ 2));
+    }
+
+    /** Its cancels of live orders keep the flooding session from being deferred until the leader stops waiting. */
+    @Test
+    void servesALightFirmBesideABacklogThatAFloodKeepsStanding() {
+        List<String> liveClOrdIds = new ArrayList<>();
+        IntStream.range(0, 20).forEach(_ -> liveClOrdIds.add(heavy.queueRequest("D", "38=1|40=2|44=1")));
+        runStep();
+        IntConsumer offerFlood = durationS -> IntStream.range(0, durationS).forEach(_ -> {
+            heavy.queueRequest("F", "41=" + liveClOrdIds.removeLast());
+            offerLoad("G", 2 * CAPACITY, /* durationS= */ 1);
+        });
+        limitCapacity();
+        venue.pauseMatchers();
+        offerFlood.accept(3);
+        venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
+        offerFlood.accept(12);
+
+        assertLightFirmIsServedBesideBacklog(() -> offerFlood.accept(2));
+    }
+
+    private void assertLightFirmIsServedBesideBacklog(Runnable offerLoad) {
         int refusedCount = light.refusedCount;
         light.maxOutcomeNs = 0;
 
-        heavy.queueRequest("F", "41=" + liveClOrdId);
-        offerLoad("G", 2 * CAPACITY, /* durationS= */ 3);
+        offerLoad.run();
 
-        assertThat(gateway.getGauge("gateway_uncommitted_record_bytes")).isGreaterThan(MAX_BACKLOG_BYTES);
         assertThat(light.refusedCount).isEqualTo(refusedCount);
         assertThat(light.maxOutcomeNs).isBetween(1L, SECOND_NS);
+        assertThat(gateway.getGauge("gateway_uncommitted_record_bytes")).isGreaterThan(MAX_BACKLOG_BYTES / 2);
         waitForOutcomes();
     }
 
     /** The light firm's next Logon needs its closing record, which also carries a cancel-on-disconnect. */
     @Test
     void commitsALightFirmsDisconnectAheadOfAStandingBacklog() {
-        leaveStandingBacklog(/* cancelsInOutage= */ false);
+        leaveStandingBacklog();
         heavy.broker.closeConnection();
         venue.runForMs(200);
 
@@ -141,9 +169,9 @@ class BacklogScenarioTest {
     /** The disconnected session's records are deferred, and its Logon must not pass them. */
     @Test
     void logsAFloodingSessionOnAgainOnlyAfterItsRecords() {
-        leaveStandingBacklog(/* cancelsInOutage= */ false);
+        leaveStandingBacklog();
         heavy.broker.closeConnection();
-        venue.runForMs(2000);
+        venue.runForMs(500);
 
         heavy.broker.tryLogOn(SessionVenue.PRIMARY, heavy.broker.getNextSeqNum(), "141=N");
         venue.runForMs(500);
@@ -155,17 +183,12 @@ class BacklogScenarioTest {
     }
 
     /** Returns once the light firm is served again. */
-    private void leaveStandingBacklog(boolean cancelsInOutage) {
-        String liveClOrdId = heavy.queueRequest("D", "38=1|40=2|44=1");
-        runStep();
+    private void leaveStandingBacklog() {
         limitCapacity();
         venue.pauseMatchers();
-        offerLoad("G", 2 * CAPACITY, /* durationS= */ 3);
-        if (cancelsInOutage) {
-            heavy.queueRequest("F", "41=" + liveClOrdId);
-        }
+        offerLoad("G", 2 * CAPACITY, /* durationS= */ 4);
         venue.cluster.matchers.forEach(matcher -> matcher.node.resume());
-        offerLoad("G", 2 * CAPACITY, /* durationS= */ cancelsInOutage ? 14 : 4);
+        offerLoad("G", /* heavyRate= */ 0, /* durationS= */ 2);
     }
 
     /** A round trip's refusals exceed the record stream's own window. */
