@@ -15,6 +15,10 @@ until 1.8 s while the leader commits promptly. No request with 43=Y or 97=Y is s
 **Second fix:** If a session waits only for status requests, a transmitted one is not refused while the leader commits or applies, and an untransmitted one waits for 1.7 s.
 A burst also [moved the leadership](bug-183-burst-moves-leadership.md), whose stall then refused the rest.
 
+On real processes, 4,000 sessions kept nine status requests each outstanding for evicted orders, on a machine with a load average of about 80. Release 0.4.0 refused 20% of them,
+and answered 27 twice. Two runs of this build refused 0.7 and 1.0%. One had no second response, and the other 216, with two leader changes. The mean wait was about 0.5 s,
+so the rest is unequal service, probably of the firms that are named heavy. It was not traced, and the simulation does not show it.
+
 **Rejected:** Replacing the late answer by a gap fill. It is a committed report with its own number, so a resend and the audit trail would contradict the connection.
 
 **What remains:** Responses keep their requests' order. So a status request is still refused at 1.8 s, and then answered, if an order or cancel behind it needs its notice.

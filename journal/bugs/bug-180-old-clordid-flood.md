@@ -10,6 +10,8 @@ which the charge does not slow.
 **Fix:** `FirmWindow` limits each firm's uncommitted requests at a gateway to 64 plus four times its largest recent round, and to 16 while it causes over 250 reads a
 second. It applies only once the leader reports that it has evicted orders and that its store is no longer all in memory.
 
+In one run each on a busy machine, the light firms' longest wait fell from 3.3 s to 0.32 s, and their rejects from 20 to 0.
+
 **What failed:** A window of four times the last second's commits. A firm that trades steadily and then repeats its old orders would have had thousands.
 Blocking single sessions instead of the firm lost their round-robin order.
 
