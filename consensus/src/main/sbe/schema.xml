@@ -222,7 +222,8 @@
     <field name="baseIndex" id="4" type="int64" description="The sender holds only the entries after this one"/>
     <field name="previousTerm" id="5" type="int64" description="Of the entry before the first one of this message"/>
     <field name="rank" id="6" type="uint8" description="A learner prefers a low one: 2 for the leader, 1 for its successor, else 0"/>
-    <field name="probeTimeNs" id="7" type="int64" description="Of the latest LearnerProbe on this link, or the minimum"/>
+    <field name="probeTimeNs" id="7" type="int64"
+           description="Of the latest LearnerProbe on this link, less the age that leaderConfirmableIndex had at its arrival, or the minimum"/>
   </sbe:message>
 
   <!-- One write of the log, without a message header. Further entries follow the first one's payload. -->

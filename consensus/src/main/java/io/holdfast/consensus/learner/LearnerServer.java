@@ -48,6 +48,7 @@ public final class LearnerServer implements LinkHandler {
         final IoPacer pacer;
         long sentIndex = NOT_SUBSCRIBED;
         long probeTimeNs;
+        long probeReceivedNs;
         boolean isUpdateDue;
 
         Cursor(int learner, LogReader reader, IoPacer pacer) {
@@ -120,6 +121,7 @@ public final class LearnerServer implements LinkHandler {
                 cursor.probeTimeNs = new LearnerProbeDecoder()
                         .wrapAndApplyHeader(message, 0, header)
                         .probeTimeNs();
+                cursor.probeReceivedNs = clock.getNanoTime();
                 cursor.isUpdateDue = true;
             }
             case SnapshotRequestDecoder.TEMPLATE_ID ->
@@ -180,7 +182,7 @@ public final class LearnerServer implements LinkHandler {
                 .confirmableTerm(log.getEntryTerm(confirmableIndex))
                 .leaderConfirmableIndex(voter.getLeaderConfirmableIndex())
                 .baseIndex(log.getBaseIndex())
-                .probeTimeNs(cursor.probeTimeNs)
+                .probeTimeNs(computeLearnerAsOfNs(cursor))
                 .previousTerm(length == 0 ? 0 : log.getEntryTerm(cursor.sentIndex))
                 .rank((short) voter.getSourceRank());
         if (!outbox.sendLearnerUpdate(cursor.learner, range.getBuffer(), range.getOffset(), length) || length == 0) {
@@ -191,6 +193,15 @@ public final class LearnerServer implements LinkHandler {
             cursor.pacer.onTransferred(length, clock.getNanoTime());
         }
         return 1;
+    }
+
+    /** Converts {@link VoterView#getLeaderConfirmableAsOfNs} to the learner's clock. The probe's transit makes it too early. */
+    private long computeLearnerAsOfNs(Cursor cursor) {
+        long asOfNs = Math.min(voter.getLeaderConfirmableAsOfNs(), cursor.probeReceivedNs);
+        if (asOfNs == LearnerLog.NEVER || cursor.probeTimeNs == LearnerLog.NEVER) {
+            return LearnerLog.NEVER;
+        }
+        return cursor.probeTimeNs - (cursor.probeReceivedNs - asOfNs);
     }
 
     private Cursor getCursor(int learner) {

@@ -11,6 +11,12 @@ public interface VoterView {
     /** Returns the leader's {@link #getConfirmableIndex}, or {@link #NO_LEADER}. */
     long getLeaderConfirmableIndex();
 
+    /**
+     * Returns the latest time of this voter's monotonic clock at which the leader's index was at most {@link
+     * #getLeaderConfirmableIndex}: the maximum on the leader, and {@link LearnerLog#NEVER} if it is unknown.
+     */
+    long getLeaderConfirmableAsOfNs();
+
     /** Returns how much work for a learner would delay orders here: 2 on the leader, 1 on its successor, else 0. */
     int getSourceRank();
 }

@@ -51,6 +51,11 @@ final class ConfirmationTracker implements VoterView {
     }
 
     @Override
+    public long getLeaderConfirmableAsOfNs() {
+        return replica.isLeading() ? Long.MAX_VALUE : replica.leaderConfirmableAsOfNs;
+    }
+
+    @Override
     public int getSourceRank() {
         if (replica.isLeading()) {
             return LEADER_RANK;

@@ -57,6 +57,7 @@ final class Follower {
         }
         followLeader(member, nowNs);
         replica.leaderConfirmableIndex = append.confirmableIndex();
+        replica.leaderConfirmableAsOfNs = replica.getPeer(member).getEarliestSendTimeNs();
         replica.detector.setLeaderLoad(LeaderLoad.decodeLoad(append.load()));
         installer.setThrottled(append.isCommitWaiting() != 1);
         if (!gate.canAcknowledge() || log.isSuspended()) {

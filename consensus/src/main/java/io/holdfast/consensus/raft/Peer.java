@@ -151,6 +151,11 @@ final class Peer implements MemberView, PeerStatus {
                 : Long.MAX_VALUE;
     }
 
+    /** Returns a time after which the member sent the message that is being read, or the minimum before its first Probe reply. */
+    long getEarliestSendTimeNs() {
+        return probeReplyNs == Long.MIN_VALUE ? Long.MIN_VALUE : answeredProbeSentNs;
+    }
+
     long getSilenceNs(long nowNs) {
         return nowNs - receivedNs;
     }

@@ -60,6 +60,9 @@ final class Replica implements LocalReplica {
     /** From the latest Append. This replica's log may not reach it. */
     long leaderConfirmableIndex;
 
+    /** That Append was sent after this time of this replica's monotonic clock. The minimum if no such time is known. */
+    long leaderConfirmableAsOfNs = Long.MIN_VALUE;
+
     private final LogPosition lastPosition = new LogPosition();
     private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
     private State state = State.SUSPECTING;

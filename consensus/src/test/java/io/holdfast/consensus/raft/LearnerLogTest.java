@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedDisk;
+import io.holdfast.platform.simulation.SimulatedNetwork;
+import io.holdfast.platform.simulation.SimulatedNode;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LearnerLogTest {
     private SimulatedCluster cluster;
@@ -106,6 +111,46 @@ class LearnerLogTest {
         cluster.waitUntil("a recent state", () -> learner.log.getCurrentAsOfNs() > pausedAsOfNs + 1000 * MS);
 
         assertThat(learner.log.getAppliedIndex()).isGreaterThanOrEqualTo(index);
+    }
+
+    @Test
+    void countsTheDelayFromLeaderToFollowerInTheAgeOfItsState() {
+        startCluster(5);
+        // At this rate the delayed follower needs no snapshot.
+        cluster.setLoadIntervalNs(20 * MS);
+        SimulatedNode leader = cluster.getNode(cluster.findLeader());
+        SimulatedNode nearFollower = cluster.getNode(cluster.findFollower(1));
+        SimulatedNetwork network = cluster.simulator.getNetwork();
+        network.isolate(learner.node);
+        network.heal(nearFollower, learner.node);
+        cluster.runFor(1000 * MS);
+        learner.waitUntilCurrent();
+        TreeMap<Long, Long> lastIndexesByTimeNs = new TreeMap<>();
+
+        // Each step of the delay is below the failure timeout, so the follower keeps its leader.
+        for (long delayNs = MS; delayNs <= 1000 * MS; delayNs += MS) {
+            network.setLinkConditions(leader, nearFollower, LinkConditions.IDEAL.withDelayNs(delayNs));
+            cluster.runFor(2 * MS);
+            lastIndexesByTimeNs.put(learner.clock.getNanoTime(), cluster.history.getLastIndex());
+
+            Map.Entry<Long, Long> claimed = lastIndexesByTimeNs.floorEntry(learner.log.getCurrentAsOfNs() - 50 * MS);
+            assertThat(learner.log.getAppliedIndex()).isGreaterThanOrEqualTo(claimed == null ? 0 : claimed.getValue());
+        }
+
+        assertThat(learner.getAgeNs()).isBetween(400 * MS, 1200 * MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, MS})
+    void staysCurrentIfItReachesOnlyFollowers(long loadIntervalNs) {
+        startCluster(3);
+        cluster.setLoadIntervalNs(loadIntervalNs);
+        cluster.simulator.getNetwork().partition(cluster.getNode(cluster.findLeader()), learner.node);
+
+        for (int step = 0; step < 200; step++) {
+            cluster.runFor(10 * MS);
+            assertThat(learner.getAgeNs()).isLessThan(200 * MS);
+        }
     }
 
     @Test

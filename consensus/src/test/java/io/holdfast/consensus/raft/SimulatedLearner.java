@@ -2,6 +2,7 @@ package io.holdfast.consensus.raft;
 
 import io.holdfast.consensus.learner.LearnerLog;
 import io.holdfast.platform.Agent;
+import io.holdfast.platform.Clock;
 import io.holdfast.platform.Environment;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 final class SimulatedLearner {
     final SimulatedNode node;
     LearnerLog log;
+    Clock clock;
 
     private final SimulatedCluster cluster;
 
@@ -31,7 +33,12 @@ final class SimulatedLearner {
                         && log.getDamage() == null);
     }
 
+    long getAgeNs() {
+        return Math.subtractExact(clock.getNanoTime(), log.getCurrentAsOfNs());
+    }
+
     private Agent createAgent(Environment environment) {
+        clock = environment.getClock();
         RaftConfig.Sizes sizes = RaftConfig.Sizes.SMALL;
         log = new LearnerLog(
                 new LearnerLog.Config(
