@@ -8,7 +8,10 @@ import io.holdfast.protocol.sbe.ArchivedDataLossDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.RecordDataLossEncoder;
+import io.holdfast.protocol.sbe.ResumeTradingEncoder;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import io.holdfast.testsupport.KnownIssue;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -140,6 +143,29 @@ class DataLossRecoveryTest {
                         .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
                         .dayNumber())
                 .toList();
+    }
+
+    @Test
+    void issuesOtherIdsAtASecondRestoreOfOneStateAtTheSameClockTime() {
+        ByteBuffer firstReport = enterOrderAfterLoss(fixture);
+        ByteBuffer secondReport = enterOrderAfterLoss(new EngineFixture(2));
+
+        // The orders and their times are equal, so only the IDs can differ.
+        KnownIssue.expectFailure(
+                "not to be equal", () -> assertThat(secondReport).isNotEqualTo(firstReport));
+    }
+
+    private static ByteBuffer enterOrderAfterLoss(EngineFixture restored) {
+        TestSession session = restored.addSession("F");
+        restored.applyCommands(encodeLoss(100));
+        restored.applyOperatorCommand(TestMessages.encodeMessage(buffer -> new ResumeTradingEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .limit()));
+        assertThat(restored.engine.getVenue().getDataLossTimeNs()).isZero();
+        restored.restartClient(EngineFixture.PRIMARY, /* journalMark= */ 0);
+        session.logOn(EngineFixture.PRIMARY, /* isReset= */ true);
+        session.sendOrders(1);
+        return session.getReports().getLast();
     }
 
     private void recordLoss(long lastEntryTimeNs) {
