@@ -8,6 +8,6 @@ return, the healthy gateway also refuses orders with 380=4 for 3 s. Nothing is l
 **Cause.** From reading the code: a bypassed journal has no mark, which that fix counts as damage. `DamagedJournalCopier` waits 2 s for its
 store, and `CopyPoller` probably 1 s more for the unwritten batch. Meanwhile the leader withholds the window from all gateways.
 
-**Fix.** None. It is a known issue. Ending both waits at the store's first failure has not been tried.
+**Fix.** That of [bug 298](bug-298-full-disk-restart-reorders-held-cancels.md) ends both waits at the journal's first failure.
 
-**Test.** `FullDiskRestartScenarioTest.acceptsOrdersAtTheOtherGatewayIfTheCancelIsInTheReserveFile` is an expected failure.
+**Test.** `FullDiskRestartScenarioTest.acceptsOrdersAtTheOtherGatewayIfTheCancelIsInTheReserveFile`.

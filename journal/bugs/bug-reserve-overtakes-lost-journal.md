@@ -15,4 +15,4 @@ of their predecessors.
 the order was 2, 3, 1 before the fix and 1, 2, 3 with it.
 
 **Cost.** As after a damaged journal: those cancels wait for their predecessors or a Logon. If the disk is still full, the gateway waits 2 s
-and then submits them as before, because it can serve nobody until then. That is a known issue with an expected failure.
+and then submits them as before, because it can serve nobody until then. That was [bug 298](bug-298-full-disk-restart-reorders-held-cancels.md).

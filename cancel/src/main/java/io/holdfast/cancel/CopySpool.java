@@ -50,6 +50,7 @@ final class CopySpool {
     /** Where the prefix ended that the last compaction has tried to drop. */
     private long compactedPosition;
 
+    private boolean areWritesCanceled;
     private boolean isBusy;
     private boolean isReading;
     private int failureCount;
@@ -95,6 +96,11 @@ final class CopySpool {
             unwrittenBytes += batch.length;
             this.onStored = onStored;
         }
+    }
+
+    /** Drops the batches that are still unwritten after the worker's current task, and all later ones. */
+    void cancelWrites() {
+        areWritesCanceled = true;
     }
 
     /** Returns the oldest requests, or null until they are read. The caller consumes them by raising the position. */
@@ -164,6 +170,9 @@ final class CopySpool {
     }
 
     void doWork(long nowNs) {
+        if (areWritesCanceled && !isBusy) {
+            removeUnwritten(unwrittenBatches.size());
+        }
         if (isBusy || (failureCount > 0 && nowNs - attemptNs < RETRY_DELAY_NS)) {
             return;
         }

@@ -97,6 +97,11 @@ public final class CopyStore {
                 .addBatch(batch, holdTimeNs, /* streamPosition= */ Long.MAX_VALUE, onStored);
     }
 
+    /** Stops retrying the writes of {@link #addBatch}, which must not be called again. */
+    public void cancelWrites(int gatewayIndex) {
+        activateForwarder(gatewayIndex, _ -> 0).spool.cancelWrites();
+    }
+
     /** Handles a HeldCopiesCommitted. */
     public void onCommitted(DirectBuffer buffer, int offset, int length) {
         requireLayout(COMMITTED_LAYOUT, buffer, offset, length);

@@ -2,7 +2,6 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,9 +33,7 @@ class FullDiskRestartScenarioTest {
         holdCancel();
         restartPrimaryAndMatchers();
 
-        String response = submitOrder();
-
-        KnownIssue.expectFailure("|380=4|", () -> assertThat(response).contains("|150=0|"));
+        assertThat(submitOrder()).contains("|150=0|");
     }
 
     private void holdCancel() {

@@ -128,7 +128,32 @@ class HeldCopyScenarioTest {
     void keepsTheOrderOfTheReserveFileAfterTheJournalIsLostIfTheDiskStaysFull() {
         restartWithReserveFileOnly(/* isDiskFull= */ true);
 
-        KnownIssue.expectFailure("[\"C1\", \"C2\", \"C0\"]", () -> assertOutcomes("C0", "C1", "C2"));
+        assertOutcomes("C0", "C1", "C2");
+    }
+
+    @Test
+    void keepsTheOrderOfManyBatchesOfADamagedJournalThatOnlyTheMatchersCanStore() {
+        SimulatedNode holder = startNode(3);
+        holdCancel(0);
+        holder.kill();
+        IntStream.range(0, 500).forEach(index -> broker.sendMessage("F", "11=U" + index + "|41=X|55=SYM0|54=1"));
+        broker.sendMessage("F", "11=C1|41=O1|55=SYM0|54=1");
+        broker.sendMessage("F", "11=C2|41=O2|55=SYM0|54=1");
+        simulator.runFor(2 * SECOND_NS);
+        destroyFirstCancelInJournal();
+        origin.getDisk().setFull(true);
+
+        origin.start();
+        cluster.matchers.forEach(matcher -> matcher.node.start());
+        simulator.runFor(10 * SECOND_NS);
+        origin.powerOff();
+        origin.getDisk().wipe();
+        cluster.repairAll();
+        waitUntilRestingOrderCount(0);
+        broker.logOn(true);
+
+        assertOutcomes("C0", "C1", "C2");
+        assertThat(broker.listMessages("35=9")).hasSize(500);
     }
 
     @ParameterizedTest

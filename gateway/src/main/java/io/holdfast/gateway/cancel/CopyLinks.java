@@ -84,7 +84,7 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         sites = config.createSites();
         GatewaySet gateways = config.getGatewaySet();
         store = new CopyStore(environment, gateways.countMembers(), this);
-        journalCopier = new DamagedJournalCopier(records, store, client.getClientId());
+        journalCopier = new DamagedJournalCopier(records, store, sender, client.getClientId());
         poller = new CopyPoller(
                 NodeId.ofGateway(client.getClientId()),
                 config.matchers().size(),
@@ -125,8 +125,8 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
         // The held requests after the journal's damage must not overtake the copies of those that it has destroyed.
         if (!records.isWaitingAtDamage() || !hasLeader() || journalCopier.continueCopying(nowNs)) {
             damageWaitStartNs = nowNs;
-        } else if (poller.pollNodes(
-                client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)) {
+        } else if (poller.pollNodes(client.getClientId(), sessionIds -> !sessionIds.isEmpty(), damageWaitStartNs, nowNs)
+                && poller.areAllNodesReplying(nowNs)) {
             records.passDamage();
         }
         // A query would make the holders forward the requests that this gateway is submitting itself.
@@ -157,8 +157,11 @@ public final class CopyLinks implements LinkHandler, LeaderChannel {
             switch (templateId) {
                 case HeldCopiesDecoder.TEMPLATE_ID -> store.onCopies(link, buffer, offset, length);
                 case HeldCopiesCommittedDecoder.TEMPLATE_ID -> store.onCommitted(buffer, offset, length);
-                case HeldCopiesStoredDecoder.TEMPLATE_ID ->
-                    sender.onStored(link, CopyStore.decodeStoredPosition(buffer, offset, length));
+                case HeldCopiesStoredDecoder.TEMPLATE_ID -> {
+                    long storedPosition = CopyStore.decodeStoredPosition(buffer, offset, length);
+                    sender.onStored(link, storedPosition);
+                    journalCopier.onStored(storedPosition);
+                }
                 case QueryHeldProgressDecoder.TEMPLATE_ID ->
                     store.answerQuery(link, buffer, offset, length, this::getProgress);
                 case HeldProgressDecoder.TEMPLATE_ID ->

@@ -71,6 +71,11 @@ final class CopyPoller {
             return holder != null && holder.isDoneSince(sinceNs);
         }
 
+        boolean hasRecentReply(NodeId node, long nowNs) {
+            HolderProgress holder = holders.get(node);
+            return holder != null && nowNs - holder.getReplyNs() < REPLY_TIMEOUT_NS;
+        }
+
         boolean hasUncommittedRequests(NodeId node) {
             HolderProgress holder = holders.get(node);
             return holder != null && holder.hasUncommittedRequests();
@@ -123,6 +128,12 @@ final class CopyPoller {
                 && !poll.hasDeferredCopies(isAwaited, nowNs)
                 && nowNs - poll.startNs >= REPLY_TIMEOUT_NS
                 && nowNs - sinceNs >= REPLY_TIMEOUT_NS;
+    }
+
+    /** Tells whether no node that may have copies of this gateway is unreachable. Requires {@link #pollNodes} for this gateway. */
+    boolean areAllNodesReplying(long nowNs) {
+        Poll poll = getOrStartPoll(localId.index(), nowNs);
+        return allNodes.stream().allMatch(node -> isRetired(node) || poll.hasRecentReply(node, nowNs));
     }
 
     /** Tells whether some node may have uncommitted requests of this gateway's earlier processes. */

@@ -3,12 +3,14 @@ package io.holdfast.gateway.cancel;
 import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 
 import io.holdfast.cancel.CommitProgress;
+import io.holdfast.cancel.CopyAgeIndex;
 import io.holdfast.cancel.CopyStore;
 import io.holdfast.gateway.buffer.ByteQueue;
 import io.holdfast.gateway.journal.RecordStream;
 import io.holdfast.platform.link.Link;
 import io.holdfast.protocol.Deadlines;
 import io.holdfast.protocol.Messages;
+import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldCopiesEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import java.util.ArrayDeque;
@@ -171,6 +173,18 @@ public final class CopySender {
         if (!unsent.isEmpty()) {
             sendCopies(nowNs);
         }
+    }
+
+    /** Sends {@code requests} to every node under another incarnation, so that no progress of this process makes a holder drop them. */
+    void sendEarlierCopies(byte[] requests, long batchId) {
+        copies.wrapAndApplyHeader(message, 0, header)
+                .incarnation(~incarnation)
+                .endPosition(batchId)
+                .committedPosition(0)
+                .hasLeader(Flag.FALSE)
+                .ageNs(CopyAgeIndex.MAX_AGE_NS)
+                .putRequests(requests, 0, requests.length);
+        holders.forEach(holder -> holder.link.offer(message, 0, copies.limit()));
     }
 
     void onStored(Link link, long storedPosition) {
