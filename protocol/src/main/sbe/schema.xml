@@ -402,7 +402,7 @@
     <field name="firstSeqNum" id="2" type="int64"
            description="No inbound number from this one up to the request's own was held. 0 for a replace that was refused under overload, which has no position among the held requests"/>
     <field name="orderId" id="4" type="int64" sinceVersion="3"
-           description="OrderID(37) of the notice, or 0. The request reaches no other order"/>
+           description="OrderID(37) of the notice, or 0. The request reaches no other order. From cluster version 6, -1 if its broker has left without a response"/>
     <field name="isClOrdIdInUse" id="5" type="Flag" sinceVersion="4"
            description="A refused request is a duplicate, unless it follows a close that its gateway had not seen"/>
     <data name="request" id="3" type="Payload"/>

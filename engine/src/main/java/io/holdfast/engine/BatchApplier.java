@@ -131,7 +131,7 @@ final class BatchApplier {
                 ? MessageValidator.getValidTemplateId(buffer, offset, length)
                 : pipeline.getGroup().getTemplateId(groupIndex);
         if (templateId == OrderRequestDecoder.TEMPLATE_ID) {
-            applyOrder(clientId, timestampNs, matching.loadRequest(pipeline.getGroup(), groupIndex), offset, length);
+            applyOrder(clientId, timestampNs, matching.loadRequest(pipeline.getGroup(), groupIndex), offset);
         } else {
             setGroupPosition(groupIndex);
             applyOtherRequest(templateId, clientId, timestampNs, buffer, offset);
@@ -199,23 +199,14 @@ final class BatchApplier {
         }
     }
 
-    private void applyOrder(int clientId, long timestampNs, Request request, int offset, int length) {
+    private void applyOrder(int clientId, long timestampNs, Request request, int offset) {
         orderSessionId = request.getSessionId();
-        if (!state.numbering.admitRequest(
-                clientId, orderSessionId, request.getSessionEpoch(), request.getInboundSeqNum())) {
-            applyFencedOrder(timestampNs, offset, length);
-        } else if (admitOriginal(request, offset)) {
+        if (state.numbering.admitRequest(
+                        clientId, orderSessionId, request.getSessionEpoch(), request.getInboundSeqNum())
+                && admitOriginal(request, offset)) {
             state.venue.recordOrderRequest();
             tracker.startRequest(offset);
             onOrderProgress(matching.applyLoadedRequest(timestampNs));
-        }
-    }
-
-    private void applyFencedOrder(long timestampNs, int offset, int length) {
-        DirectBuffer heldRequest = state.heldRequests.convertFencedRequest(pipeline.getBuffer(), offset, length);
-        if (heldRequest != null) {
-            held.wrapAndApplyHeader(heldRequest, 0, header);
-            applyValidHeldRequest(timestampNs, heldRequest, 0, offset);
         }
     }
 
@@ -249,11 +240,6 @@ final class BatchApplier {
             state.venue.recordMalformedMessage();
             return;
         }
-        applyValidHeldRequest(timestampNs, buffer, offset, requestOffset);
-    }
-
-    /** {@link #held} wraps the HeldRequest at {@code offset}. {@code requestOffset} is that of its OrderRequest in the batch. */
-    private void applyValidHeldRequest(long timestampNs, DirectBuffer buffer, int offset, int requestOffset) {
         OrderRequestDecoder request = state.heldRequests.loadRequest(buffer, offset);
         state.logons.confirmLogon(request.sessionId(), held.logonId());
         long sentSeqNum = request.inboundSeqNum();

@@ -51,6 +51,9 @@ public final class Messages {
     /** The firstSeqNum of the HeldRequest for a replace that was refused under overload. */
     public static final long UNORDERED_FIRST_SEQ_NUM = 0;
 
+    /** The orderId of a HeldRequest whose broker has left without a response. Only a reset lets it outlive its epoch. */
+    public static final long NO_NOTICE_ORDER_ID = -1;
+
     private Messages() {}
 
     public static int getTemplateId(DirectBuffer buffer, int offset) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The broker logs on at its backup with 141=Y, so no resend brings the requests that it has sent to its primary. */
+/** The broker logs on at its backup with 141=Y, so no resend brings the requests that it has sent to its primary. Those without a notice are refused. */
 class FencedRequestScenarioTest {
     private final SessionVenue venue = new SessionVenue(Policy.NONE);
 
@@ -30,7 +30,7 @@ class FencedRequestScenarioTest {
         venue.endFaults();
         venue.runForMs(3000);
 
-        assertOutcomes(successor, orderCount);
+        assertOutcomes(successor, orderCount, "35=9");
     }
 
     @ParameterizedTest
@@ -49,7 +49,7 @@ class FencedRequestScenarioTest {
         venue.endFaults();
         venue.runForMs(3000);
 
-        assertOutcomes(successor, 1);
+        assertOutcomes(successor, 1, venue.broker.listMessages("150=6").isEmpty() ? "35=9" : "150=4");
     }
 
     @Test
@@ -62,7 +62,7 @@ class FencedRequestScenarioTest {
         venue.endFaults();
         venue.runForMs(3000);
 
-        KnownIssue.expectFailure("the cancel's outcome", () -> assertOutcomes(successor, 1));
+        KnownIssue.expectFailure("the cancel's outcome", () -> assertOutcomes(successor, 1, "35=9"));
     }
 
     private void sendRequests(int orderCount) {
@@ -82,12 +82,12 @@ class FencedRequestScenarioTest {
         return successor;
     }
 
-    private void assertOutcomes(ScriptedBroker successor, int orderCount) {
+    private void assertOutcomes(ScriptedBroker successor, int orderCount, String cancelOutcome) {
         assertThat(successor.listMessages("11=C"))
                 .as("the cancel's outcome")
                 .singleElement()
                 .asString()
-                .contains("|150=4|");
+                .contains("|" + cancelOutcome + "|");
         assertThat(successor.listMessages("150=8").size()
                         + venue.broker.listMessages("35=j").size())
                 .as("the number of refused orders")

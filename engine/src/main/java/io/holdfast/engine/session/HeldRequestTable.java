@@ -9,13 +9,10 @@ import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.HeldRequestDecoder;
-import io.holdfast.protocol.sbe.HeldRequestEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
-import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
-import io.holdfast.protocol.sbe.RequestType;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -23,7 +20,6 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntIntConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Admits each request once, whether its original, a copy or the broker's resend comes first. A request's identity is its
@@ -71,7 +67,6 @@ public final class HeldRequestTable {
     private final OrderRequestDecoder request = new OrderRequestDecoder();
     private final OrderRequestEncoder requestEditor = new OrderRequestEncoder();
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[Messages.MAX_REQUEST_LENGTH]);
-    private final UnsafeBuffer convertedRequest = new UnsafeBuffer(new byte[2 * Messages.MAX_REQUEST_LENGTH]);
 
     /**
      * Creates the table.
@@ -127,38 +122,6 @@ public final class HeldRequestTable {
         return request.wrapAndApplyHeader(requestBuffer, 0, header);
     }
 
-    /**
-     * Returns a HeldRequest for the fenced original of {@code length} bytes at {@code offset}, if a reset has ended its numbering, so that
-     * no resend brings it. Otherwise returns null. Like any held one, a new order or replace is refused.
-     */
-    public @Nullable DirectBuffer convertFencedRequest(DirectBuffer buffer, int offset, int length) {
-        int sessionId = request.wrapAndApplyHeader(buffer, offset, header).sessionId();
-        if (!sessions.version.isAtLeast(ClusterVersion.V6)
-                || request.sessionEpoch() > getResetEpoch(sessionId)
-                || Messages.isQuery(request.requestType())
-                || length > requestBuffer.capacity()
-                || !isKnownSession()) {
-            return null;
-        }
-        long range = ranges.findEpochRange(sessionId, request.sessionEpoch(), request.inboundSeqNum());
-        if (range == UnsettledRanges.NONE) {
-            return null;
-        }
-        requestBuffer.putBytes(0, buffer, offset, length);
-        if (request.requestType() != RequestType.CANCEL && request.requestType() != RequestType.MASS_CANCEL) {
-            requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
-        }
-        // Its gateway has transmitted every earlier held request of the session before it.
-        new HeldRequestEncoder()
-                .wrapAndApplyHeader(convertedRequest, 0, new MessageHeaderEncoder())
-                .logonId(ranges.getLogonId(range))
-                .firstSeqNum(1)
-                .orderId(0)
-                .isClOrdIdInUse(Flag.FALSE)
-                .putRequest(requestBuffer, 0, length);
-        return convertedRequest;
-    }
-
     /** For the rules of cluster version 2: tells whether the session has passed the request's number. */
     public boolean isLoadedRequestOvertaken() {
         int sessionId = request.sessionId();
@@ -188,6 +151,18 @@ public final class HeldRequestTable {
         long seqNum = request.inboundSeqNum();
         long maxOrderId = IN_ORDER;
         long numbering = UnsettledRanges.CURRENT_NUMBERING;
+        if (held.orderId() == Messages.NO_NOTICE_ORDER_ID
+                && sessions.version.isAtLeast(ClusterVersion.V6)
+                && !isInOrder()) {
+            if (request.sessionEpoch() > getResetEpoch(sessionId)) {
+                // The broker resends it, or gap-fills it and trusts a status answer.
+                return SETTLED;
+            }
+            if (sessions.logonHistory.getResetLogonSeqNum(sessionId) == 0) {
+                // With 141=Y the broker has given it up, so a cancel too must not take effect behind later requests.
+                requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
+            }
+        }
         if (isFirstOfLostEpoch()) {
             long range = ranges.addRange(
                     sessionId,

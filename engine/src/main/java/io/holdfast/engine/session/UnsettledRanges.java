@@ -88,18 +88,6 @@ final class UnsettledRanges {
         return range;
     }
 
-    long findEpochRange(int sessionId, int epoch, long seqNum) {
-        long range = firstRanges.getValue(sessionId, 0);
-        while (range != NONE && (ranges.getValue(range, EPOCH) != epoch || !containsSeqNum(range, seqNum))) {
-            range = ranges.getValue(range, NEXT);
-        }
-        return range;
-    }
-
-    long getLogonId(long range) {
-        return ranges.getValue(range, LOGON_ID);
-    }
-
     /** Removes the numbers from {@code firstSeqNum} through {@code lastSeqNum}, and returns the range's maxOrderId. */
     long settleNumbers(int sessionId, long range, long firstSeqNum, long lastSeqNum) {
         long lowerSeqNum = ranges.getValue(range, FIRST_SEQ_NUM);

@@ -199,7 +199,9 @@ final class LateResponder {
                     requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.EXPIRED);
                 }
                 records.append(
-                        heldBytes, 0, encodeHeldRequest(/* orderId= */ 0, /* isClOrdIdInUse= */ false, outbound));
+                        heldBytes,
+                        0,
+                        encodeHeldRequest(Messages.NO_NOTICE_ORDER_ID, /* isClOrdIdInUse= */ false, outbound));
             }
         }
     }
@@ -272,7 +274,14 @@ final class LateResponder {
             // No notice can reach the broker unless this epoch commits it, so the request must not outlive the epoch.
             // It settles the earlier inbound numbers, so it follows their responses.
             run.finishRun(outbound);
-            records.append(requestBytes, 0, requestBytes.capacity());
+            if (client.getActiveVersion() >= ClusterVersion.V6) {
+                records.append(
+                        heldBytes,
+                        0,
+                        encodeHeldRequest(Messages.NO_NOTICE_ORDER_ID, /* isClOrdIdInUse= */ false, outbound));
+            } else {
+                records.append(requestBytes, 0, requestBytes.capacity());
+            }
             return;
         }
         long orderId = noticeLength == 0
