@@ -110,6 +110,11 @@ public final class Engine implements Agent {
         lifecycle.setDiskBudget(budgetBytes);
     }
 
+    /** Raises that bound by a part of {@code spareBytes}, which the present state leaves unused. A load of a snapshot resets it. */
+    public void setSpareDiskSpace(long spareBytes) {
+        lifecycle.setSpareDiskSpace(spareBytes);
+    }
+
     /** A load of a snapshot replaces it. Any thread may call this. */
     public RequestTracker getRequestTracker() {
         return lifecycle.getApplier().getTracker();

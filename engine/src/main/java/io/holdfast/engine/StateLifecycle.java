@@ -164,6 +164,10 @@ final class StateLifecycle implements Agent {
         segmentCompressor.setDiskBudget(budgetBytes);
     }
 
+    void setSpareDiskSpace(long spareBytes) {
+        segmentCompressor.setSpareDiskSpace(spareBytes);
+    }
+
     EngineState getState() {
         return state;
     }

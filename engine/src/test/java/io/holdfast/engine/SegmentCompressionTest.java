@@ -142,31 +142,28 @@ class SegmentCompressionTest {
 
     @Test
     void aReplayWaitsForTheCompression() {
-        activateCompression();
+        assertThat(measureReplayBacklog(/* spareBytes= */ 0, /* maxCompressorJitterNs= */ 0))
+                .isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void aReplayRunsAheadOfTheCompressionByAQuarterOfTheSpareSpace() {
+        assertThat(measureReplayBacklog(/* spareBytes= */ 48L * SEGMENT_SIZE, /* maxCompressorJitterNs= */ 1_000_000))
+                .isBetween(12, 20);
+    }
+
+    @Test
+    void compressesTheSegmentsOfASnapshotWithoutAnotherOneWhileThereIsSpareSpace() {
+        session.sendOrders(ORDER_COUNT / 2);
         List<FileExtent> snapshot = fixture.takeSnapshot();
-        session.sendOrders(4 * ORDER_COUNT);
+        fixture.engine.setSpareDiskSpace(64L * SEGMENT_SIZE);
+
+        activateCompression();
         fixture.finishCompression();
-        int segmentCount = listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX).size();
-        long requiredBytes = getRequiredBytes();
-        fixture.restartEngine(EngineConfig.forSimulation());
-        assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
-        fixture.engine.setDiskBudget(2 * requiredBytes);
 
-        int maxFileCount = 0;
-        for (int index = (int) fixture.engine.getAppliedIndex() + 1; index <= fixture.log.size(); ) {
-            UnsafeBuffer entry = new UnsafeBuffer(fixture.log.get(index - 1));
-            if (fixture.engine.applyEntry(index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity())) {
-                index++;
-            } else {
-                fixture.runFor(10_000);
-            }
-            maxFileCount =
-                    Math.max(maxFileCount, listFiles(SegmentFormat.PATH_PREFIX).size());
-        }
-
-        assertThat(segmentCount).isGreaterThan(40);
-        assertThat(maxFileCount).isLessThanOrEqualTo(8);
-        assertThat(session.readStoredReports()).hasSize(4 * ORDER_COUNT).isEqualTo(session.getReports());
+        assertThat(listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX))
+                .hasSizeGreaterThan(4)
+                .hasSize(snapshot.size() - 2);
     }
 
     @Test
@@ -206,6 +203,37 @@ class SegmentCompressionTest {
         assertThat(listFiles(SegmentFormat.PATH_PREFIX))
                 .filteredOn(path -> SegmentFormat.parseSegmentIndex(path) < compressedFiles.size())
                 .containsExactly(paths.get(2));
+    }
+
+    /** Returns the highest count of uncompressed segments during a replay. */
+    private int measureReplayBacklog(long spareBytes, long maxCompressorJitterNs) {
+        activateCompression();
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        session.sendOrders(4 * ORDER_COUNT);
+        fixture.finishCompression();
+        int segmentCount = listFiles(SegmentFormat.COMPRESSED_PATH_PREFIX).size();
+        long requiredBytes = getRequiredBytes();
+        fixture.restartEngine(EngineConfig.forSimulation());
+        assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+        fixture.engine.setDiskBudget(2 * requiredBytes);
+        fixture.engine.setSpareDiskSpace(spareBytes);
+        fixture.node.getDisk().setWorkerJitter("report-compressor", maxCompressorJitterNs);
+
+        int maxFileCount = 0;
+        for (int index = (int) fixture.engine.getAppliedIndex() + 1; index <= fixture.log.size(); ) {
+            UnsafeBuffer entry = new UnsafeBuffer(fixture.log.get(index - 1));
+            if (fixture.engine.applyEntry(index, EngineFixture.getTimestampNs(index), entry, 0, entry.capacity())) {
+                index++;
+            } else {
+                fixture.runFor(10_000);
+            }
+            maxFileCount =
+                    Math.max(maxFileCount, listFiles(SegmentFormat.PATH_PREFIX).size());
+        }
+
+        assertThat(segmentCount).isGreaterThan(40);
+        assertThat(session.readStoredReports()).hasSize(4 * ORDER_COUNT).isEqualTo(session.getReports());
+        return maxFileCount;
     }
 
     private void activateCompression() {

@@ -32,11 +32,17 @@ public final class SegmentCompressor {
     private static final long RETRY_DELAY_NS = 1_000_000_000;
     private static final int MAX_SLICES_PER_STEP = 8;
 
-    /** A snapshot is requested once this many segments have both files, or an eighth of all. */
+    /** A snapshot is requested once this many segments have both files, beyond those that the spare disk space allows, or an eighth of all. */
     private static final int MIN_DUPLICATE_LIMIT = 4;
 
     /** The backlog may take this fraction of the disk budget, which is half of what no firm's requests can use. */
     private static final int BACKLOG_BUDGET_DIVISOR = 100;
+
+    /** The backlog may also take this fraction of the spare disk space. It shrinks with that space, slower than a compression frees it. */
+    private static final int SPARE_SPACE_DIVISOR = 4;
+
+    /** Covers what a replay of one snapshot's interval gains on the compression. */
+    private static final int MAX_SPARE_SEGMENT_COUNT = 16;
 
     /** A compression leaves this fraction of a segment free for the other writers. */
     private static final int FREE_SPACE_DIVISOR = 8;
@@ -65,6 +71,9 @@ public final class SegmentCompressor {
     private long searchedSegmentCount;
 
     private long maxBacklogBytes = Long.MAX_VALUE;
+
+    /** The backlog that the spare disk space allows, which may exceed {@link #maxBacklogBytes}. */
+    private long spareBacklogBytes;
 
     /** The uncompressed bytes that are left from a time when no compression could run. The budget counts them in full. */
     private long exemptBytes = Long.MAX_VALUE;
@@ -109,6 +118,7 @@ public final class SegmentCompressor {
         store = newStore;
         compression = null;
         firstSegmentIndex = 0;
+        spareBacklogBytes = 0;
         exemptBytes = Long.MAX_VALUE;
     }
 
@@ -116,9 +126,19 @@ public final class SegmentCompressor {
         maxBacklogBytes = budgetBytes / BACKLOG_BUDGET_DIVISOR;
     }
 
+    /** {@code spareBytes} is the disk space whose use restricts nobody. It holds until the next call or the next store. */
+    public void setSpareDiskSpace(long spareBytes) {
+        spareBacklogBytes =
+                Math.clamp(spareBytes / SPARE_SPACE_DIVISOR, 0, (long) MAX_SPARE_SEGMENT_COUNT * config.segmentSize());
+    }
+
     /** Never holds while no compression can run, because that may need a repair, a snapshot or free space. */
     public boolean isBackPressured() {
-        return computeBacklogBytes() > maxBacklogBytes;
+        return computeBacklogBytes() > getBacklogLimitBytes();
+    }
+
+    private long getBacklogLimitBytes() {
+        return Math.max(maxBacklogBytes, spareBacklogBytes);
     }
 
     /** Returns by how much the uncompressed bytes exceed one segment, less the progress of the running compression. */
@@ -138,7 +158,7 @@ public final class SegmentCompressor {
         long segmentCount = store.countCompressibleSegments();
         boolean isUrgent = compression == null
                 ? segmentCount != searchedSegmentCount
-                : computeBacklogBytes() > maxBacklogBytes / 2;
+                : computeBacklogBytes() > getBacklogLimitBytes() / 2;
         if (!isUrgent && !pacer.isDue(nowNs)) {
             return 0;
         }
@@ -168,7 +188,8 @@ public final class SegmentCompressor {
             firstSegmentIndex++;
         }
         long liveCount = segmentCount - current.getSegments().getSweptSegmentCount();
-        boolean canDuplicate = current.files.getDuplicateCount() < Math.max(MIN_DUPLICATE_LIMIT, liveCount / 8);
+        long duplicateLimit = Math.max(MIN_DUPLICATE_LIMIT + spareBacklogBytes / config.segmentSize(), liveCount / 8);
+        boolean canDuplicate = current.files.getDuplicateCount() < duplicateLimit;
         boolean needsSnapshot = false;
         for (long index = firstSegmentIndex; index < segmentCount; index++) {
             if (isUncompressed(current, index) && !current.hasKnownDamage(index)) {

@@ -135,7 +135,11 @@ public final class BudgetMonitor {
         }
         diskProbe.pollTimer(nowNs);
         evictions.sampleLoad(nowNs);
-        if (!replica.isServing() || sampleUsage(nowNs)) {
+        StorageDemand demand = measureDemand();
+        // No restriction and no forced eviction starts below half of a budget.
+        engine.setSpareDiskSpace(members.getOwnBudget().diskBytes() / 2
+                - demand.estimateMaxSize().diskBytes());
+        if (!replica.isServing() || sampleUsage(demand, nowNs)) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
         }
     }
@@ -157,8 +161,7 @@ public final class BudgetMonitor {
     }
 
     /** Returns false if it must be repeated at once. */
-    private boolean sampleUsage(long nowNs) {
-        StorageDemand demand = measureDemand();
+    private boolean sampleUsage(StorageDemand demand, long nowNs) {
         maxStateBytes = demand.stateBytes() + engine.getVenue().getMaxStateGrowthBytes();
         StorageSize budget = members.findMajorityBudget(demand.estimateMaxSize());
         StorageSize required = demand.estimateRequiredSize();
