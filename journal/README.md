@@ -52,6 +52,8 @@ One design decision each: the problem, every option with its numbers, and what f
 - [Log storage](decisions/log-storage.md)
 - [Log time](decisions/log-time.md)
 - [Market data: numbers that every learner agrees on](decisions/market-data.md)
+- [The match thread outside the engine, and the background work](decisions/match-thread-and-background-work.md)
+- [Twice the headroom for the engine: missed](decisions/match-thread-headroom.md)
 - [Three threads in the matcher](decisions/matcher-threads.md)
 - [The matching engine's data structures](decisions/matching-engine.md)
 - [Optional fields, routing fields and Text(58)](decisions/order-fields.md)
@@ -345,8 +347,14 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 175: committed copies and journal entries were never dropped under a backlog](bugs/bug-175-committed-copies-stay.md)
 - [Bug 176: followers' engines lagged without a bound](bugs/bug-176-lagging-followers.md)
 - [Bug 178: status requests were shed although they could be answered](bugs/bug-178-status-requests-shed.md)
+- [Bug 179: valid Logons timed out in a takeover](bugs/bug-179-logons-time-out.md)
 - [Bug 180: killed FOK orders walked the whole book behind an iceberg](bugs/bug-180-fok-walk-behind-iceberg.md)
+- [Bug 180: one firm's old ClOrdIDs delayed and refused other firms](bugs/bug-180-old-clordid-flood.md)
 - [Bug 181: in an overload, all bulk cancels together reported 3,600 orders a second](bugs/bug-181-sweeps-wait-for-commits.md)
+- [Bug 182: Some cancels get no response during an outage](bugs/bug-182-cancel-without-notice.md)
+- [Bug 183: a burst moved the leadership without a fault](bugs/bug-183-burst-moves-leadership.md)
+- [Bug 184: all learners wrote their snapshots at once](bugs/bug-184-learners-snapshot-together.md)
+- [Bug 185: Pending notices with a wrong state, and fills without the pending status](bugs/bug-185-wrong-pending-notices.md)
 - [Bug 186: A drain lost the Reject of a request that crossed its Logout](bugs/bug-186-drain-loses-reject.md)
 - [Bug 187: a fill before an evening's `close-day` was in the export of the day before its TradeDate](bugs/bug-187-evening-close-misdates-day.md)
 - [Bug 188: band limits were no valid prices, and the highest bid passed for a market order](bugs/bug-188-band-limits-and-highest-bid.md)
@@ -379,7 +387,22 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 246: a good-till-date order's late expiry is exported under the next date](bugs/bug-246-late-gtd-expiry-date.md)
 - [Bug 247: a request that completed a paused uncross still saw the auction](bugs/bug-247-request-that-completes-an-uncross.md)
 - [Bug 248: three gaps in the fixes of bugs 149, 153 and 217](bugs/bug-248-gaps-in-the-auction-fixes.md)
-- [Bug 249: the gateway's warm-up hardly exercised load shedding](bugs/bug-249-warm-up-sheds-little.md)
+- [Bug 249: an overload of slow disks hardly shed load](bugs/bug-249-warm-up-sheds-little.md)
+- [Bug 250: a cancel by an unknown OrderID walks all orders of its session](bugs/bug-250-order-id-walks-the-session.md)
+- [Bug 251: held cancels of evicted orders are read from the disk one by one](bugs/bug-251-held-cancels-are-read-one-by-one.md)
+- [Bug 270: the fix of bug 148 put hidden quantity ahead of later orders](bugs/bug-270-hidden-quantity-ahead-of-later-orders.md)
+- [Bug 271: `audit --date` omitted the last messages of a gateway that was down at the close](bugs/bug-271-audit-omits-messages-of-gateway-down-at-close.md)
+- [Bug 280: a flood kept an outage's backlog ahead of the light firms](bugs/bug-280-standing-backlog-blocks-light-firms.md)
+- [Bug 290: a session message during a large refresh disconnected FIX subscribers](bugs/bug-290-session-message-copies-refresh.md)
+- [Bug 291: a delisting was announced while the FIX subscriber's book was still crossed](bugs/bug-291-delisting-precedes-refresh.md)
+- [Bug 292: a promotion that was interrupted at its gateways could not be repeated](bugs/bug-292-promotion-cannot-be-repeated.md)
+- [Bug 293: a drill passed although a spare gateway had no key](bugs/bug-293-drill-misses-gateway-key.md)
+- [Bug 294: the documented upgrade stopped every learner](bugs/bug-294-upgrade-omits-learners.md)
+- [Bug 295: a stated `min_price` still followed the tick size](bugs/bug-295-stated-min-price-follows-tick.md)
+- [Bug 296: `history commands` listed a long command twice after the upgrade](bugs/bug-296-long-command-listed-twice.md)
+- [Bug 297: A learner beside a follower behind a slow link called its outdated feeds current](bugs/bug-297-learner-beside-slow-follower.md)
+- [Bug 298: A gateway that restarted on a full disk reordered held cancels](bugs/bug-298-full-disk-restart-reorders-held-cancels.md)
+- [Bug 299: `force-recovery` repeats IDs if two clocks are behind (open)](bugs/bug-299-recovery-with-two-late-clocks.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)
