@@ -11,6 +11,7 @@ import io.holdfast.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +252,23 @@ class ConfirmationScenarioTest {
         venue.runForMs(1000);
 
         assertThat(String.join("", listRepeatedQuantities())).isEqualTo(expectedQuantities);
+    }
+
+    /** By the broker's clock, the fill is 125 s old at the last Logon. */
+    @Test
+    void repeatsAnOldReportAfterAResetIfTheBrokersClockIsAhead() {
+        venue.broker.setClockOffsetNs(TimeUnit.SECONDS.toNanos(100));
+        venue.logOnWithReset(PRIMARY);
+        venue.fillOrder(1);
+        venue.runForMs(1000);
+        venue.broker.closeConnection();
+        venue.runForMs(24_000);
+        venue.broker.setNextSeqNum(venue.broker.getNextSeqNum() + 2);
+
+        venue.logOn(PRIMARY);
+        venue.runForMs(1000);
+
+        assertThat(listRepeatedQuantities()).contains("1");
     }
 
     @ParameterizedTest

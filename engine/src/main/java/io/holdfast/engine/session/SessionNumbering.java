@@ -468,7 +468,7 @@ public final class SessionNumbering {
     private void completeReset(int sessionId, int lastEpochBeforeReset) {
         heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
         if (table.waivesOnlyConfirmed()) {
-            table.confirmations.setUnconfirmedSinceNs(sessionId, rows.getLogonSendingTimeNs(sessionId));
+            table.confirmations.onResetCompleted(sessionId);
         }
         endSubscriptions(sessionId);
         table.legacyRefusals.clearLogouts(sessionId);
