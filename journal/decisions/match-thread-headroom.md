@@ -73,6 +73,19 @@ Ratios are to the build before, so lower is faster. Several numbers are several 
 
 So the eviction levels stay: deferring still saves the match thread a quarter, and a thread without its helper more.
 
+## The result
+
+Million requests/s with the helper thread, as medians and ranges, on three Zen 3 machines without other load. Their hosts' noise exceeds the gain of about 5%.
+
+| runs | steal time, % | before | after | exchange-core |
+| --- | --- | --- | --- | --- |
+| Three alternating, with the kept changes | 0.03 | 0.68 (0.55–0.72) | 0.71 (0.66–0.75) | |
+| Three alternating, on a disturbed host | up to 0.2 | 0.55 (0.41–0.73) | 0.46 (0.45–0.60) | 0.61 (0.59–0.70) |
+| The same with `CONTROLS=true` | up to 0.2 | 0.49 (0.45–0.57) | 0.45 (0.36–0.47) | |
+| Twelve with `CONTROLS=true`, two of each build at once | 0.03 | 0.44 (0.40–0.49) | 0.46 (0.40–0.53) | |
+
+The last row was run because the two before it suggested a regression. It shows none.
+
 ## What the kept changes cost
 
 Nothing was added to the state or the history, and orders leave at the same requests. So cancels that cross a fill and status requests restore the same
