@@ -64,3 +64,17 @@ The model of the last section made these changes, so they have had no review.
 
 With these checks, 418 of the first 420 market seeds pass, and 48 of those 420 change the calendar. Neither failure is in CI's range. In 40000000212 a day order fills 2 ms before a close that an outage has
 deferred by 1.4 s. That fits the rule of bug 150, which the check of a fill after the close does not know. 40000000245 has a late response after a matcher's pause, and is not traced.
+
+## The changes with the second fixes of bugs 139 to 142, 148, 185, 245 and 248
+
+Reviewed by a model that wrote none of them, from the diffs of the tests and checkers.
+
+| change | verdict |
+| --- | --- |
+| `CancelChecker`, `FirmChecker`, the static band in `TradingHoursChecker`, `AuditAfterResetTest`, `TradesTest`, `DefinitionRunner` | Stricter. |
+| `ConfirmationScenarioTest`, `SequenceRecoveryTest`, `TradingDayTest` expect more repeats with 97=Y | Required: "A reset waives only the resend of reports that the broker has confirmed... The others repeat." |
+| The MsgSeqNums in the conformance tests | As strict. They follow the Logout that is answered at once. |
+| `TradingHoursChecker` omits the reports during a change of the calendar | Allowed only in the seeds with such a change, which are new. Either calendar can apply then. |
+| `IcebergTest` expects refusals beyond a firm's overdraft of refills | The old test accepted trades out of priority, against "every refill goes behind its price level". The new one compares each order's fills with version 5's. The refusal is a new limit, which the interface does not name. |
+| `RefusedReplaceNoticeScenarioTest` only forbids a wrong notice | It replaces an expected failure, so no passing check was loosened. But the notice is now withheld, against "every request still gets a response within 2 s". That belongs to bug 182, which is open. |
+| `BackupTest` and the reproduction of the move after a restore expect exit code 1 for the date of a loss | The reproduction required 0 for a date that had lost five trades, against "exits 0 only for a provably whole date". Its replacement still requires the surviving rows. |

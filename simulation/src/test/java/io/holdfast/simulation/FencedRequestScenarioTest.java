@@ -52,6 +52,29 @@ class FencedRequestScenarioTest {
         assertOutcomes(successor, 1, venue.broker.listMessages("150=6").isEmpty() ? "35=9" : "150=4");
     }
 
+    /** The broker abandons its connection after the gateway has read the order. */
+    @Test
+    void answersOnTheNewConnectionAnOrderThatACutOffGatewayRefuses() {
+        venue.cluster.members.stream()
+                .filter(member -> member.node != venue.primary)
+                .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
+        sendRequests(1);
+        venue.broker.setReadEnabled(false);
+        ScriptedBroker successor = logOnAtBackup();
+        venue.runForMs(3000);
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertThat(venue.broker.listMessages("35=j")).isEmpty();
+        KnownIssue.expectFailure(
+                "the order's outcome",
+                () -> assertThat(successor.listMessages("11=NEW0").size()
+                                + successor.listMessages("379=NEW0").size())
+                        .as("the order's outcome")
+                        .isEqualTo(1));
+    }
+
     @Test
     void answersTheRequestsInTheSocketOfACrashedGateway() {
         venue.primary.pause();
