@@ -52,12 +52,13 @@ class FencedRequestScenarioTest {
         assertOutcomes(successor, 1, venue.broker.listMessages("150=6").isEmpty() ? "35=9" : "150=4");
     }
 
-    /** The broker abandons its connection after the gateway has read the order. */
+    /** The broker abandons its connection after the gateway has read the order, which no matcher can have seen. */
     @Test
     void answersOnTheNewConnectionAnOrderThatACutOffGatewayRefuses() {
         venue.cluster.members.stream()
                 .filter(member -> member.node != venue.primary)
                 .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
+        venue.runForMs(1000);
         sendRequests(1);
         venue.broker.setReadEnabled(false);
         ScriptedBroker successor = logOnAtBackup();
