@@ -119,6 +119,7 @@ Runs and profiles, the worse ones included.
 - [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
 - [The fixes at the venue's size](measurements/venue-size-check.md)
+- [0.5.0 against 0.4.0 at the venue's size, on one machine](measurements/venue-size-of-0.5.0.md)
 - [Where the time goes on one machine](measurements/where-the-time-goes-on-one-machine.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 

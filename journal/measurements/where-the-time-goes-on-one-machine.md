@@ -55,7 +55,7 @@ The tail grows with the day. A snapshot takes 2 s at first and 10 s after 20 mil
 
 ## Two comparisons with 0.3.0
 
-[Performance](../../docs/performance.md#against-release-030) has the second, at c33f8d20, with six valid runs. The first, at 2461edb4, had one valid run of 0.3.0 and two of 0.4.0:
+[The last section](#the-second-series-against-030) has the second, at c33f8d20, with six valid runs. The first, at 2461edb4, had one valid run of 0.3.0 and two of 0.4.0:
 
 | measure | 0.3.0, 9 faults | 0.4.0, 18 faults |
 | --- | --- | --- |
@@ -67,3 +67,29 @@ The tail grows with the day. A snapshot takes 2 s at first and 10 s after 20 mil
 | Further elections a minute | 21 | 6 |
 
 The second is worse for 0.4.0: medians of 22, 32 and 39. The series ran on different hosts, and nothing separates the host from the commits between them.
+
+## The second series against 0.3.0
+
+Each release ran three times, alternately, without a violation or a refusal. **0.4.0 has the lower maximum, but the typical fault takes twice as long.**
+
+```sh
+holdfast bench steady failover --share-cluster --duration 12 --warm-up 6 --fault-time 15 --faults 9 \
+  --fault-kinds kill,pause,partition,pause,partition,pause,partition,pause,partition
+```
+
+The figures of both come from the timelines that `--output` saves, because 0.3.0 does not count the return. It was changed to inject the faults in that order.
+
+| measure | 0.3.0, run 1 | run 2 | run 3 | 0.4.0, run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first 150 ms of the kill | 26 | 15 | 34 | 21 | 17 | 26 |
+| The first 150 ms of a pause or partition, median | 18 | 11 | 11 | 19 | 25 | 32 |
+| The whole fault, median | 18 | 16 | 14 | 22 | 32 | 39 |
+| The whole fault, maximum | 63 | 136 | 91 | 43 | 60 | 84 |
+| 0.5 s without a fault, median | 13 | 6.0 | 4.9 | 14 | 18 | 19 |
+| The killed matcher's return, s | 13 | 16 | 15 | 25 | 26 | 19 |
+| Steady p50 | 5.4 | 1.9 | 1.9 | 3.3 | 2.9 | 3.2 |
+| Steady p99 | 35 | 4.0 | 17 | 15 | 7.3 | 9.1 |
+| Steal time, % | 5.7 | 0.3 | 0.1 | 0.6 | 0.1 | 0.1 |
+
+Run 2 of 0.3.0 had a second kill. Four of these 27 faults of 0.4.0 took over 50. So did four of 76 in four other runs, with a median of 22 and a maximum of 312. Its disk was 93 to 97% busy, and most of
+its long waits came with log writes of 10 to 40.
