@@ -408,7 +408,8 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 307: an order at a cut-off gateway gets no outcome after a reset](bugs/bug-307-cut-off-gateway-refuses-before-reset.md)
 - [Bug 308: `export` exits with 0 for a date whose later close a restore has lost](bugs/bug-308-export-of-lost-close.md)
 - [Bug 309: a gap-filled cancel executed after a later reset](bugs/bug-309-gap-filled-cancel-after-later-reset.md)
-- [Bug 310: the checker confuses the rejects of two identical status requests](bugs/bug-310-checker-confuses-identical-rejects.md)
+- [Bug 310: the checker linked a repeated reject to a request of a later numbering](bugs/bug-310-checker-confuses-identical-rejects.md)
+- [Bug 311: a slow election during an overload can cause pending notices](bugs/bug-311-notices-after-slow-election-in-overload.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)

@@ -1,12 +1,11 @@
-# Bug 310: the checker confuses the rejects of two identical status requests
+# Bug 310: the checker linked a repeated reject to a request of a later numbering
 
-**Found by:** seed 6000000039 of `LogonSimulationTest`, on 091af17f. **Open, and no fault of the product.**
+**Found by:** seed 6000000039 on 091af17f, and seed 10000159 on b5bc8234. The traces show no fault of the product.
 
-**Symptom:** "A gap fill covers its number", for a BusinessMessageReject that the trace shows was repeated twice with 97=Y.
+**Symptom:** A gap-filled reject that seemed never to be repeated, and a cancel that seemed to get a BusinessMessageReject.
 
-**Cause:** The broker sent two status requests for one order, each as 34=130, with a reset between them. Their rejects have the same body. `MessageRecorder` links a reject to the latest
-request with its RefSeqNum, so the audit's resend of the first reject was linked to the second request, whose reject was never repeated.
+**Cause:** After a reset, the broker had sent another request with the same MsgSeqNum and ClOrdID. `MessageRecorder` linked a reject with 97=Y to the latest of them, whatever its type.
 
-**State:** The fix of bug 306 changed that seed's timing, and it now passes, with the seed and the checker unchanged. Another seed can show it again.
+**Fix:** The request must have the reject's RefMsgType(372). Among those that are already rejected it is the first, so the repeats of one reject keep one identity.
 
-**Left to try:** Give a resent message the link of the earlier one with its body and MsgSeqNum, or identify a status request's reject by its body alone.
+**Test:** `LogonSimulationTest` has the first seed. The second passes on its commit with this change. [The review](../reviews/changed-tests-of-0.5.0.md) has the verdict on its strictness.

@@ -6,6 +6,7 @@ import static io.holdfast.protocol.Messages.LENGTH_PREFIX_SIZE;
 import io.holdfast.engine.matching.MatchingEngine;
 import io.holdfast.engine.matching.feed.FeedSessions;
 import io.holdfast.engine.session.ReportRetention;
+import io.holdfast.engine.session.SessionNumbering;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
@@ -34,6 +35,7 @@ final class EntryApplier {
     private final Runnable startArchive;
     private final LongConsumer recordActivationTime;
     private final Runnable onVersion4Activated;
+    private final SessionNumbering numbering;
     private final LongConsumer onVersion6Activated;
     private final Runnable startConfirmations;
     private final ReportRetention retention;
@@ -57,6 +59,7 @@ final class EntryApplier {
         this.budget = budget;
         this.startArchive = state::startArchive;
         this.onVersion4Activated = () -> DataLossRecovery.onVersion4Activated(state);
+        this.numbering = state.numbering;
         this.onVersion6Activated = timestampNs -> DataLossRecovery.onVersion6Activated(state, timestampNs);
         this.startConfirmations = () -> state.sessions.startConfirmations(state.purger::hasPurgedReports);
         this.retention = state.reclaimer.getRetention();
@@ -75,6 +78,7 @@ final class EntryApplier {
     }
 
     boolean applyEntry(long index, long timestampNs, DirectBuffer source, int sourceOffset, int length) {
+        numbering.setEntryTime(timestampNs);
         if (!feedSessions.continueListing(LISTED_ORDERS_PER_STEP) || feedSessions.isBackPressured()) {
             return false;
         }

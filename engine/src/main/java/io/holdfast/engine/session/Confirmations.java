@@ -31,9 +31,6 @@ final class Confirmations {
     /** From cluster version 6: a lower bound on the SendingTime of the last connection's unconfirmed messages, or 0. */
     private final LongTable unconfirmedTimes;
 
-    /** The log time of the last Logon with a reset. It precedes all SendingTimes of that numbering, which the broker's clock may not. */
-    private final LongTable resetTimes;
-
     private final SessionRows sessionRows;
     private final SequenceRuns runs;
     private final ReportStreams streams;
@@ -41,7 +38,6 @@ final class Confirmations {
     Confirmations(StateMemory memory, SessionRows sessionRows, SequenceRuns runs, ReportStreams streams) {
         this.rows = new LongTable(memory, "sessions.confirmations", COLUMN_COUNT);
         this.unconfirmedTimes = new LongTable(memory, "sessions.unconfirmed-times", 1);
-        this.resetTimes = new LongTable(memory, "sessions.reset-times", 1);
         this.sessionRows = sessionRows;
         this.runs = runs;
         this.streams = streams;
@@ -55,14 +51,6 @@ final class Confirmations {
 
     void setUnconfirmedSinceNs(int sessionId, long timeNs) {
         unconfirmedTimes.setValue(sessionId, 0, timeNs);
-    }
-
-    void onResetLogon(int sessionId, long timestampNs) {
-        resetTimes.setValue(sessionId, 0, timestampNs);
-    }
-
-    void onResetCompleted(int sessionId) {
-        setUnconfirmedSinceNs(sessionId, resetTimes.getValue(sessionId, 0));
     }
 
     /** Tells whether the last connection may have had an unconfirmed message that was too old for a stock engine at {@code brokerTimeNs}. */

@@ -218,8 +218,6 @@ public final class LogonApplier {
         // An abandoned reset leaves the unconfirmed messages with their numbers.
         if (table.waivesOnlyConfirmed() && !isReset) {
             table.confirmations.setUnconfirmedSinceNs(sessionId, timestampNs);
-        } else if (table.waivesOnlyConfirmed()) {
-            table.confirmations.onResetLogon(sessionId, timestampNs);
         }
         boolean wasMoving = movingSessions.isMoving(sessionId);
         if (!table.provisionalLogons.isProvisional(sessionId)) {

@@ -33,6 +33,7 @@ public final class SessionNumbering {
     private final IntConsumer removeSubscriptions;
     private final SessionListener listener;
     private final DirectBuffer body = new UnsafeBuffer(new byte[0]);
+    private long entryTimeNs;
 
     public SessionNumbering(
             SessionDirectory directory,
@@ -459,6 +460,11 @@ public final class SessionNumbering {
         unsentNumbers.addRange(sessionId, firstSeqNum, table.getNextSeqNum(sessionId));
     }
 
+    /** Must precede each step of an entry. */
+    public void setEntryTime(long timestampNs) {
+        entryTimeNs = timestampNs;
+    }
+
     private void dropRuns(int sessionId) {
         unsentNumbers.onRunsDropped(sessionId, runs.getFirstRun(sessionId), runs.getEndRun(sessionId));
         runs.dropRuns(sessionId);
@@ -468,7 +474,9 @@ public final class SessionNumbering {
     private void completeReset(int sessionId, int lastEpochBeforeReset) {
         heldRequests.onSequenceReset(sessionId, lastEpochBeforeReset);
         if (table.waivesOnlyConfirmed()) {
-            table.confirmations.onResetCompleted(sessionId);
+            // The broker's clock may be ahead of the venue's SendingTimes.
+            table.confirmations.setUnconfirmedSinceNs(
+                    sessionId, Math.min(rows.getLogonSendingTimeNs(sessionId), entryTimeNs));
         }
         endSubscriptions(sessionId);
         table.legacyRefusals.clearLogouts(sessionId);

@@ -53,7 +53,7 @@ public final class StateLayout {
         addRegions(new Region(1, ClusterVersion.V5), "sessions.confirmations sessions.logon-history");
         addRegions(
                 new Region(1, ClusterVersion.V6),
-                "sequence-runs.last-purged sessions.kept-runs sessions.last-trade-cancels sessions.unconfirmed-times sessions.reset-times");
+                "sequence-runs.last-purged sessions.kept-runs sessions.last-trade-cancels sessions.unconfirmed-times");
         addRegions(new Region(1, ClusterVersion.V5), """
                 moving-sessions.entry-time
                 matching.orderExtensions matching.orderExtensions.buckets matching.orderExtensions.overflow

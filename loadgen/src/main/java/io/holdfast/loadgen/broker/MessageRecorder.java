@@ -209,7 +209,7 @@ final class MessageRecorder {
             return event.getClOrdId();
         }
         if (message.getFlag(Tags.POSS_RESEND)) {
-            return findRequestOfRepeat(seqNum, history);
+            return findRequestOfRepeat(seqNum, message.getChar(Tags.REF_MSG_TYPE), history);
         }
         for (int index = event.getIndex(); index > 0; index--) {
             if (history.getEvent(index, request).getType().isSent() && request.getSeqNum() <= seqNum) {
@@ -220,21 +220,37 @@ final class MessageRecorder {
     }
 
     /**
-     * A reject with 97=Y follows a refused Logon or a reset, so its request may be of any numbering. If several have its number and
-     * ClOrdID, it is the latest without another outcome.
+     * A reject with 97=Y follows a refused Logon or a reset, so its request may be of any numbering. If several have its number, type and
+     * ClOrdID, it is the latest unanswered one, or else the first rejected one, which keeps the repeats of one reject together.
      */
-    private int findRequestOfRepeat(int seqNum, SessionHistory history) {
+    private int findRequestOfRepeat(int seqNum, int refMsgType, SessionHistory history) {
         int latestIndex = 0;
+        int firstRejectedIndex = 0;
         for (int index = event.getIndex(); index > 0; index--) {
             EventType type = history.getEvent(index, request).getType();
             if (type.isRequest() && request.getSeqNum() == seqNum && request.getClOrdId() == event.getClOrdId()) {
-                if (request.getOutcome() == Outcome.UNANSWERED || request.getOutcome() == Outcome.BUSINESS_REJECTED) {
+                boolean hasType = getMsgType(type) == refMsgType;
+                if (hasType && request.getOutcome() == Outcome.UNANSWERED) {
                     return index;
+                }
+                if (hasType && request.getOutcome() == Outcome.BUSINESS_REJECTED) {
+                    firstRejectedIndex = index;
                 }
                 latestIndex = Math.max(latestIndex, index);
             }
         }
-        return latestIndex;
+        return firstRejectedIndex != 0 ? firstRejectedIndex : latestIndex;
+    }
+
+    private static int getMsgType(EventType requestType) {
+        return switch (requestType) {
+            case CANCEL -> MsgTypes.ORDER_CANCEL_REQUEST;
+            case REPLACE -> MsgTypes.ORDER_CANCEL_REPLACE_REQUEST;
+            case STATUS -> MsgTypes.ORDER_STATUS_REQUEST;
+            case MASS_CANCEL -> MsgTypes.ORDER_MASS_CANCEL_REQUEST;
+            case MASS_STATUS -> MsgTypes.ORDER_MASS_STATUS_REQUEST;
+            default -> MsgTypes.NEW_ORDER_SINGLE;
+        };
     }
 
     /** Returns the index of a request of this session, {@link Event#FOREIGN_ID}, or 0 if the field names neither. */
