@@ -78,3 +78,20 @@ Reviewed by a model that wrote none of them, from the diffs of the tests and che
 | `IcebergTest` expects refusals beyond a firm's overdraft of refills | The old test accepted trades out of priority, against "every refill goes behind its price level". The new one compares each order's fills with version 5's. The refusal is a new limit, which the interface does not name. |
 | `RefusedReplaceNoticeScenarioTest` only forbids a wrong notice | It replaces an expected failure, so no passing check was loosened. But the notice is now withheld, against "every request still gets a response within 2 s". That belongs to bug 182, which is open. |
 | `BackupTest` and the reproduction of the move after a restore expect exit code 1 for the date of a loss | The reproduction required 0 for a date that had lost five trades, against "exits 0 only for a provably whole date". Its replacement still requires the surviving rows. |
+
+## The link of a repeated reject (bug 310)
+
+By a model that did not write the change.
+Reviewed by reading only.
+
+**Both failures were the harness's.** INTERFACE.md permits these repeats and gap fills.
+- Seed 10000159: #406 and #412 repeat rejects #206 and #221, but were linked to later requests #289 and #296.
+- Seed 6000000039: #9609 repeats the reject of #3167, but was linked to #7564, sent after that number was gap-filled.
+
+**The harness is slightly less strict**, only where requests share MsgSeqNum, ClOrdID and type. It can now hide:
+1. ILLEGAL_REPEAT of the later reject: it is compared with the first, which a reset always follows.
+2. REQUEST_LOST or REPORT_GAP_FILLED for the earlier request, which is credited with the later reject's repeat.
+
+A legal gap fill of the later reject can now fail falsely.
+
+Such rejects are indistinguishable by body; ExecutionReport links are unchanged. Accept, recording these limits. Preventing such collisions in the generator would remove them.
