@@ -111,6 +111,7 @@ Runs and profiles, the worse ones included.
 - [Independent check of the promises of 0.4.0](measurements/final-check-of-0.4.0.md)
 - [The gateway's and the generator's cost per order](measurements/gateway-speed.md)
 - [The independent check](measurements/independent-check.md)
+- [The limits of 0.5.0 on separate machines](measurements/limits-of-0.5.0-on-separate-machines.md)
 - [Market data: measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
@@ -410,6 +411,7 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 309: a gap-filled cancel executed after a later reset](bugs/bug-309-gap-filled-cancel-after-later-reset.md)
 - [Bug 310: the checker linked a repeated reject to a request of a later numbering](bugs/bug-310-checker-confuses-identical-rejects.md)
 - [Bug 311: a slow election during an overload can cause pending notices](bugs/bug-311-notices-after-slow-election-in-overload.md)
+- [Bug 312: in an overload at the venue's size, gateways almost stop reading](bugs/bug-312-gateway-stops-reading-in-overload.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)
