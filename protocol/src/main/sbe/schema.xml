@@ -811,6 +811,8 @@
     <field name="closeExecId" id="50" type="int64" sinceVersion="5" description="The last ExecID before the last close, or 0"/>
     <field name="hasHistoryOnDisk" id="60" type="Flag" sinceVersion="6"
            description="A request can make this engine wait for a read of the order history"/>
+    <field name="appliedBytes" id="61" type="int64" sinceVersion="6"
+           description="The size of all entries that this process has applied"/>
   </sbe:message>
 
   <!-- Sent by the leader, in version order, for each session changed after the directoryVersion of the gateway. -->

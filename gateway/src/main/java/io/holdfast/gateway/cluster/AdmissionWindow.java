@@ -3,7 +3,7 @@ package io.holdfast.gateway.cluster;
 /**
  * Limits the gateway's uncommitted requests, so that an overload queues here, where it is ordered by firm and can be rejected, and
  * not in the leader. It shrinks with the leader's apply backlog, which all gateways see alike, and grows faster the less each waiting
- * firm gets. So those firms get the same rate at every gateway, unless its urgent requests wait longer. See journal/decisions/load-shedding.md.
+ * firm gets. So those firms get the same rate at every gateway, unless its urgent requests or its records wait longer. See journal/decisions/load-shedding.md.
  */
 final class AdmissionWindow {
     /** This much work keeps a leader's engine busy between two commits. */
@@ -37,6 +37,7 @@ final class AdmissionWindow {
     private int maxInFlightCount;
     private double firmRequestCount;
     private long urgentWaitNs;
+    private long recordWaitNs;
     private boolean isLightFirmOverdue;
 
     boolean hasCapacity(int inFlightCount) {
@@ -67,6 +68,11 @@ final class AdmissionWindow {
         urgentWaitNs = waitNs;
     }
 
+    /** {@code waitNs} is the time that the untransmitted records need. The requests that they block do not count as urgent. */
+    void setRecordWaitNs(long waitNs) {
+        recordWaitNs = waitNs;
+    }
+
     /** {@code backlogNs} is the leader's last apply backlog. The numbers are the gateway's request numbers. */
     void updateLimit(long backlogNs, int inFlightCount, long committedNumber, long lastNumber, long nowNs) {
         maxInFlightCount = Math.max(maxInFlightCount, inFlightCount);
@@ -82,7 +88,7 @@ final class AdmissionWindow {
         }
         double growth = MAX_FAIRNESS_GROWTH
                         * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
-                + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, urgentWaitNs / MAX_URGENT_WAIT_NS));
+                + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, Math.max(urgentWaitNs, recordWaitNs) / MAX_URGENT_WAIT_NS));
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
         limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;

@@ -73,6 +73,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private final LeaderWaitClock waitClock = new LeaderWaitClock();
     private final AdmissionWindow admissionWindow = new AdmissionWindow();
     private final CommitThroughput throughput = new CommitThroughput();
+    private final CommitThroughput clusterThroughput = new CommitThroughput();
     private final BacklogTracker backlog;
     private final WitnessFile witnessFile;
     private final InFlightRequests inFlight;
@@ -113,6 +114,7 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     private long dayEntryTerm;
     private long dayEntryIndex;
     private long leaderDirectoryVersion;
+    private long clusterBytes;
     private int inFlightRequestCount;
     private long committingSinceNs;
     private long lastProgressNs;
@@ -387,6 +389,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return throughput;
     }
 
+    /** Returns the bytes that the leader has applied for all gateways in the last second, or 0 if it does not report them. */
+    public long getClusterBytesPerSecond() {
+        return clusterThroughput.sumLastIntervals(CommitThroughput.INTERVALS_PER_SECOND);
+    }
+
     public boolean isCommitted(long requestNumber) {
         return requestNumber <= inFlight.getCommittedNumber();
     }
@@ -574,6 +581,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         nowNs = environment.getClock().getNanoTime();
         matcher.heardNs = nowNs;
         activeVersion = Math.max(activeVersion, status.activeVersion());
+        if (matcher.equals(leader)) {
+            clusterBytes += status.appliedBytes() - matcher.appliedBytes;
+        }
         matchers.onStatus(matcher, status);
         followLeader();
         updateTradingDay(matcher, status);
@@ -607,8 +617,12 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
             committingSinceNs = nowNs;
             records.blockAllRequests();
         }
-        throughput.updateIntervals(inFlight.getCommittedBytes(), leader != null && !isInOutage(), nowNs);
+        boolean isCommitting = leader != null && !isInOutage();
+        throughput.updateIntervals(inFlight.getCommittedBytes(), isCommitting, nowNs);
+        clusterThroughput.updateIntervals(clusterBytes, isCommitting, nowNs);
         if (leader != null) {
+            admissionWindow.setRecordWaitNs(
+                    throughput.estimateCommitTimeNs(records.getEndPosition() - records.getTransmitPosition()));
             admissionWindow.updateLimit(
                     leader.applyBacklogNs,
                     Math.max(inFlightRequestCount, inFlight.getRecordCount()),

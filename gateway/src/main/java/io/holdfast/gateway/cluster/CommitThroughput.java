@@ -1,6 +1,6 @@
 package io.holdfast.gateway.cluster;
 
-/** The bytes that the matchers have committed for this gateway in each of the last second's intervals, outages left out. */
+/** The bytes that the matchers have committed for one gateway or for all in each of the last second's intervals, outages left out. */
 public final class CommitThroughput {
     public static final long INTERVAL_NS = 100_000_000L;
     public static final int INTERVALS_PER_SECOND = 10;
@@ -22,6 +22,11 @@ public final class CommitThroughput {
             byteCount += intervalBytes[Math.floorMod(nextIndex - age, INTERVALS_PER_SECOND)];
         }
         return byteCount;
+    }
+
+    /** Returns how long {@code byteCount} bytes take at the last second's rate. */
+    long estimateCommitTimeNs(long byteCount) {
+        return byteCount == 0 ? 0 : (long) (1e9 * byteCount / Math.max(1, sumLastIntervals(INTERVALS_PER_SECOND)));
     }
 
     void updateIntervals(long committedBytes, boolean isCommitting, long nowNs) {

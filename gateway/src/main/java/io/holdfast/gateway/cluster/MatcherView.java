@@ -33,6 +33,7 @@ final class MatcherView {
     int windowBytes;
     int firmWorkRate;
     long applyBacklogNs;
+    long appliedBytes;
     boolean isOverloaded;
     boolean hasHistoryOnDisk;
     long directoryVersion;
@@ -80,6 +81,7 @@ final class MatcherView {
         windowBytes = status.windowBytes();
         firmWorkRate = status.firmWorkRate();
         applyBacklogNs = Math.max(0, status.applyBacklogUs()) * 1000L;
+        appliedBytes = status.appliedBytes();
         isOverloaded = status.isOverloaded() == Flag.TRUE;
         hasHistoryOnDisk = status.hasHistoryOnDisk() == Flag.TRUE;
         directoryVersion = status.directoryVersion();

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 
 /**
  * Bounds the gateway's <em>backlog</em>: the untransmitted cancels, replaces and records, which the matchers must apply whatever is refused.
- * Beyond what they commit in a second, the firms with more than an equal share of it are not read. An outage raises the limit, which
- * then falls as its records commit. See journal/decisions/backlog-credit.md.
+ * A firm is not read while its own exceeds what they commit in a second, or while the total is far larger and it has more than an equal share. An
+ * outage raises both limits, which then fall as its records commit. See journal/decisions/backlog-credit.md.
  */
 final class BacklogCredit {
     /** The rate of these last intervals counts if it is higher, as it is at the start of a burst. */
@@ -21,8 +21,11 @@ final class BacklogCredit {
     /** About 1,000 requests. */
     private static final long MIN_LIMIT_BYTES = 128 * 1024;
 
-    /** Once firms have lacked credit for a second, this part of the limit applies, so that a standing backlog makes no request late. */
+    /** Once firms have lacked credit for a second, this part of a firm's limit applies, so that a standing backlog makes no request late. */
     private static final int SATURATION_DIVISOR = 3;
+
+    /** The total may be this many seconds of the gateway's own commits, because the start of an ordinary overload leaves up to three. */
+    private static final int TOTAL_LIMIT_FACTOR = 4;
 
     private static final long SATURATION_TIMEOUT_NS = 500_000_000L;
 
@@ -42,6 +45,7 @@ final class BacklogCredit {
     private long intervalStartBytes;
     private long queuedBytes;
     private long limitBytes = MIN_LIMIT_BYTES;
+    private long clusterLimitBytes;
     private long outageBytes;
     private boolean isInOutage;
     private long recoveringNs;
@@ -72,9 +76,11 @@ final class BacklogCredit {
 
     /** Tells whether a session of {@code firm} that has a backlog may be read. */
     boolean pollCredit(FirmQueue firm) {
-        long maxBytes = getLimitBytes() + outageBytes;
-        boolean hasCredit =
-                getBacklogBytes() <= maxBytes || isInOutage || getFirmBytes(firm) * activeFirms.size() <= maxBytes;
+        double firmBytes = getFirmBytes(firm);
+        long maxTotalBytes = Math.max(clusterLimitBytes, TOTAL_LIMIT_FACTOR * limitBytes) + outageBytes;
+        boolean hasCredit = isInOutage
+                || (firmBytes <= getLimitBytes() + outageBytes
+                        && (getBacklogBytes() <= maxTotalBytes || firmBytes * activeFirms.size() <= maxTotalBytes));
         hasDeniedCredit |= !hasCredit;
         return hasCredit;
     }
@@ -117,6 +123,7 @@ final class BacklogCredit {
             outageBytes = Math.max(0, Math.min(outageBytes, getBacklogBytes()) - intervalBytes / RECOVERY_DIVISOR);
         }
         updateLimit(client.getThroughput());
+        clusterLimitBytes = client.getClusterBytesPerSecond();
         if (hasDeniedCredit) {
             deniedIntervalCount++;
             saturationEndNs = nowNs + SATURATION_TIMEOUT_NS;
@@ -132,7 +139,7 @@ final class BacklogCredit {
     }
 
     private long getLimitBytes() {
-        return isSaturated() ? limitBytes / SATURATION_DIVISOR : limitBytes;
+        return Math.max(clusterLimitBytes, limitBytes) / (isSaturated() ? SATURATION_DIVISOR : 1);
     }
 
     private void updateLimit(CommitThroughput throughput) {

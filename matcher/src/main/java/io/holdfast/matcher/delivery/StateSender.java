@@ -83,6 +83,7 @@ final class StateSender {
                 .applyBacklogUs(applyBacklogUs)
                 .isOverloaded(Messages.toFlag(isOverloaded))
                 .hasHistoryOnDisk(Messages.toFlag(engine.getVenue().hasHistoryOnDisk()))
+                .appliedBytes(replica.getAppliedBytes())
                 .echoedTimeNs(gateway.echoedTimeNs)
                 .activeVersion(engine.getActiveVersion());
         gateway.isStatusDue = !gateway.link.offer(message, 0, Messages.HEADER_LENGTH + status.encodedLength());

@@ -40,6 +40,7 @@ public final class Replica implements StateMachine {
     private long lastEntryTerm;
     private long lastEntryIndex;
     private long lastEntryTimeNs;
+    private long appliedBytes;
 
     public Replica(Engine engine, Listener listener) {
         this.engine = engine;
@@ -124,6 +125,11 @@ public final class Replica implements StateMachine {
         return lastEntryTimeNs;
     }
 
+    /** Returns the size of all entries that this process has applied. */
+    public long getAppliedBytes() {
+        return appliedBytes;
+    }
+
     public long getLastGatewayEntryTimeNs() {
         return engine.getVenue().getLastGatewayEntryTimeNs();
     }
@@ -147,6 +153,7 @@ public final class Replica implements StateMachine {
         if (isEntryUnfinished) {
             return false;
         }
+        appliedBytes += length;
         listener.onEntryApplied(index, entryTerm, buffer, offset, length);
         return true;
     }
