@@ -1,12 +1,12 @@
 package io.holdfast.simulation;
 
+import static io.holdfast.simulation.Durations.SECOND_NS;
 import static io.holdfast.simulation.OverloadRun.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
 import io.holdfast.matcher.delivery.DeliveryLimits;
-import static io.holdfast.simulation.Durations.SECOND_NS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

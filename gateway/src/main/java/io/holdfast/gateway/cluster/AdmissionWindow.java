@@ -88,7 +88,8 @@ final class AdmissionWindow {
         }
         double growth = MAX_FAIRNESS_GROWTH
                         * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
-                + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, Math.max(urgentWaitNs, recordWaitNs) / MAX_URGENT_WAIT_NS));
+                + MAX_URGENCY_GROWTH
+                        * Math.sqrt(Math.min(1, Math.max(urgentWaitNs, recordWaitNs) / MAX_URGENT_WAIT_NS));
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
         limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;
