@@ -16,8 +16,8 @@ Found by models that tested overloads and the main job.
 each peer's engine is ahead. A member that is over 200 ms behind another campaigns last. If only its log can win, it hands over before it serves, without a hysteresis.
 That costs it about 30 ms, beside its own lag.
 
-**Open:** A restarted matcher can still take minutes to catch up under load. The followers of `BacklogScenarioTest` have the leader's costs, but those of `OverloadScenarioTest` and the seeds
-are still cheaper. With equal costs, `keepsSheddingThroughALeaderFailure` has 12 pending notices, which were not traced; that class's other tests pass.
+**Open:** A restarted matcher can still take minutes to catch up under load. The followers of `BacklogScenarioTest` and `OverloadScenarioTest` have the leader's costs, but those of the seeds
+are still cheaper.
 
 **Test:** `EntryProposerTest.keepsTheLagOfSlowerFollowersShortAndLeavesThemMostOfTheirRate` and `doesNotWaitForFollowersWhoseEnginesHang`;
 `ElectionTest.electsTheFollowerThatHasAppliedMost` and `handsOverAtOnceIfOnlyALaggingFollowerCanWin`.

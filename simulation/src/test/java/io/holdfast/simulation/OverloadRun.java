@@ -86,7 +86,7 @@ final class OverloadRun {
     /** Fails if the checker finds a violation, such as a late first response or a lost connection. */
     void runSteps(Runnable steps) {
         simulation.runWithFaults(() -> {
-            simulation.cluster.matchers.forEach(matcher -> matcher.setApplyCost(REQUEST_NS));
+            simulation.cluster.matchers.forEach(matcher -> matcher.setUniformApplyCost(REQUEST_NS));
             offerLoad(0.5, SECOND_NS / 2);
             steps.run();
             simulation.cluster.matchers.forEach(matcher -> matcher.setApplyCost(0));

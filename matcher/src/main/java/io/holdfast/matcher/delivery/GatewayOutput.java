@@ -85,7 +85,7 @@ public final class GatewayOutput implements Agent {
     }
 
     public void setApplyBacklogNs(long backlogNs, long nowNs) {
-        overload.pollBacklog(backlogNs, nowNs);
+        overload.pollBacklog(backlogNs, replica.isLeader(), nowNs);
         stateSender.setLoad(backlogNs, overload.isOverloaded(nowNs));
     }
 

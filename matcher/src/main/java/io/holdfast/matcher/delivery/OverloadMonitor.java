@@ -18,11 +18,12 @@ final class OverloadMonitor {
 
     private final FirmLoads loads;
     private final OverloadDetector detector = new OverloadDetector();
+    private boolean isLeader;
     private boolean isCounting;
     private boolean hasSeenBacklog;
     private int appliedCount;
     private long intervalNs;
-    private long intervalEndNs;
+    private long intervalEndNs = Long.MIN_VALUE;
     private long publishedNs = Long.MIN_VALUE;
 
     OverloadMonitor(FirmLoads loads) {
@@ -40,7 +41,7 @@ final class OverloadMonitor {
 
     void countRequest(int sessionId) {
         detector.countAppliedRequest();
-        if (isCounting) {
+        if (isCounting || !isLeader) {
             appliedCount += COUNT_SCALE;
             loads.countRequests(sessionId, COUNT_SCALE);
         }
@@ -48,13 +49,18 @@ final class OverloadMonitor {
 
     /** Counts requests that their gateway has answered, which keep a firm that is shed heavy. Their record takes a request's capacity. */
     void countGatewayResponses(int sessionId, int responseCount) {
-        if (isCounting) {
+        if (isCounting || !isLeader) {
             appliedCount += COUNT_SCALE;
             loads.countRequests(sessionId, COUNT_SCALE * responseCount);
         }
     }
 
-    void pollBacklog(long backlogNs, long nowNs) {
+    /**
+     * A follower counts too. A new leader's first interval holds every firm's requests of the whole election, so by that alone all
+     * firms would be heavy.
+     */
+    void pollBacklog(long backlogNs, boolean isLeader, long nowNs) {
+        this.isLeader = isLeader;
         boolean wasOverloaded = isOverloaded(nowNs);
         detector.pollTimer(isCounting, nowNs);
         boolean hasOverloadStarted = !wasOverloaded && isOverloaded(nowNs);
@@ -63,13 +69,16 @@ final class OverloadMonitor {
                 loads.publishHeavyFirms(appliedCount);
                 publishedNs = nowNs;
                 // One interval of a light firm's bursts can look heavy, so the earlier ones count too.
-                loads.halveCounts();
-                appliedCount /= 2;
+                halveCounts();
             } else {
                 loads.clearCounts();
                 appliedCount = 0;
             }
             isCounting = false;
+            intervalEndNs = nowNs + INTERVAL_NS;
+        } else if (!isCounting && nowNs >= intervalEndNs) {
+            halveCounts();
+            intervalEndNs = nowNs + INTERVAL_NS;
         }
         if (backlogNs >= MIN_BACKLOG_NS) {
             // Only the second half of an interval shows that the backlog is no single burst.
@@ -80,5 +89,10 @@ final class OverloadMonitor {
                 isCounting = true;
             }
         }
+    }
+
+    private void halveCounts() {
+        loads.halveCounts();
+        appliedCount /= 2;
     }
 }

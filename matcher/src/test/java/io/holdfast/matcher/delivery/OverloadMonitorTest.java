@@ -17,6 +17,7 @@ class OverloadMonitorTest {
             sessionId -> sessionId,
             _ -> 0,
             (sessionId, _) -> heavySessionIds.add(sessionId)));
+    private boolean isLeader = true;
     private long nowNs;
 
     @Test
@@ -38,10 +39,33 @@ class OverloadMonitorTest {
         assertThat(heavySessionIds).endsWith(0);
     }
 
+    /** The gateways transmit an election's backlog in equal turns. */
+    @Test
+    void namesNoLightFirmForItsBacklogAfterAnElection() {
+        isLeader = false;
+        applyRequests(2000, 1, 9);
+        applyRequests(400);
+        isLeader = true;
+        applyRequests(160, 3, 3);
+
+        assertThat(heavySessionIds).containsExactly(1);
+    }
+
+    @Test
+    void namesNoFirmForRequestsLongBeforeAnElection() {
+        isLeader = false;
+        applyRequests(2000, 1, 9);
+        applyRequests(5000);
+        isLeader = true;
+        applyRequests(160, 3, 1);
+
+        assertThat(heavySessionIds).containsExactly(0);
+    }
+
     /** {@code ratesBySession} are per millisecond. */
     private void applyRequests(int durationMs, int... ratesBySession) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-            monitor.pollBacklog(BACKLOG_NS, nowNs);
+            monitor.pollBacklog(isLeader ? BACKLOG_NS : 0, isLeader, nowNs);
             for (int sessionId = 0; sessionId < ratesBySession.length; sessionId++) {
                 for (int count = 0; count < ratesBySession[sessionId]; count++) {
                     monitor.countRequest(sessionId);
