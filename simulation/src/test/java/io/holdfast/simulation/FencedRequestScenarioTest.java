@@ -8,6 +8,7 @@ import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The broker logs on at its backup with 141=Y, so no resend brings the requests that it has sent to its primary. Those without a notice are refused. */
 class FencedRequestScenarioTest {
@@ -36,9 +37,7 @@ class FencedRequestScenarioTest {
     @ParameterizedTest
     @CsvSource({"0, true", "3000, true", "3000, false"})
     void answersTheRequestsOfAGatewayThatWasCutOff(long durationMs, boolean closesConnection) {
-        venue.cluster.members.stream()
-                .filter(member -> member.node != venue.primary)
-                .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
+        cutOffPrimary();
         sendRequests(1);
         if (closesConnection) {
             venue.broker.closeConnection();
@@ -52,12 +51,32 @@ class FencedRequestScenarioTest {
         assertOutcomes(successor, 1, venue.broker.listMessages("150=6").isEmpty() ? "35=9" : "150=4");
     }
 
-    /** The broker abandons its connection after the gateway has read the order, which no matcher can have seen. */
+    /** The broker closes its connection after the gateway has read the requests, which no matcher can have seen. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersTheUntransmittedRequestsOfAClosedConnection(boolean restartsGateway) {
+        cutOffPrimary();
+        venue.runForMs(1000);
+        venue.broker.queueMessage("G", "11=R|41=X|55=SYM0|54=1|38=5|40=2|44=5");
+        sendRequests(2);
+        venue.broker.closeConnection();
+        ScriptedBroker successor = logOnAtBackup();
+        venue.runForMs(3000);
+        if (restartsGateway) {
+            venue.primary.powerOff();
+        }
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertOutcomes(successor, 2, "35=9");
+        assertThat(successor.listMessages("11=R")).singleElement().asString().contains("|35=9|", "|37=1|");
+    }
+
+    /** The broker leaves its connection open, and never reads the reject that the gateway writes to it. */
     @Test
     void answersOnTheNewConnectionAnOrderThatACutOffGatewayRefuses() {
-        venue.cluster.members.stream()
-                .filter(member -> member.node != venue.primary)
-                .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
+        cutOffPrimary();
         venue.runForMs(1000);
         sendRequests(1);
         venue.broker.setReadEnabled(false);
@@ -87,6 +106,12 @@ class FencedRequestScenarioTest {
         venue.runForMs(3000);
 
         KnownIssue.expectFailure("the cancel's outcome", () -> assertOutcomes(successor, 1, "35=9"));
+    }
+
+    private void cutOffPrimary() {
+        venue.cluster.members.stream()
+                .filter(member -> member.node != venue.primary)
+                .forEach(member -> venue.simulator.getNetwork().partition(venue.primary, member.node));
     }
 
     private void sendRequests(int orderCount) {

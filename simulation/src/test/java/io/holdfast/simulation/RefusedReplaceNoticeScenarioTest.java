@@ -2,6 +2,7 @@ package io.holdfast.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Replace R gets 380=4 and names cancel A of an unknown order, so its ClOrdID is used up and leads to no order. */
@@ -16,6 +17,12 @@ class RefusedReplaceNoticeScenarioTest {
         assertThat(venue.requestOrdStatus()).isEqualTo("0");
         assertThat(venue.broker.listMessages("11=C").getLast()).contains("|102=1|");
         assertThat(venue.broker.listMessages("11=C")).noneMatch(message -> message.contains("|37=1|"));
+        // After a close that the gateway has missed, the second R would lead to X.
+        KnownIssue.expectFailure(
+                "the notice",
+                () -> assertThat(venue.broker.listMessages("11=C").getFirst())
+                        .as("the notice")
+                        .contains("|150=6|", "|151=0|"));
     }
 
     private void sendInOutage(String firstType, String firstFields, String secondType, String secondFields) {

@@ -219,6 +219,28 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
 
     @Test
     void sendsNoLogoutBeforeTheResponseToACancelWithoutANotice() {
+        logOutAfterACancelWithoutANotice();
+
+        endOutage();
+        simulator.runFor(SECOND_NS);
+
+        assertThat(broker.listMessages("56=S0").reversed().subList(0, 2))
+                .satisfiesExactly(
+                        logout -> assertThat(logout).contains("|35=5|"),
+                        outcome -> assertThat(outcome).contains("|35=9|", "|11=C|"));
+    }
+
+    @Test
+    void closesWithoutALogoutIfACancelWithoutANoticeStaysUnanswered() {
+        logOutAfterACancelWithoutANotice();
+
+        simulator.runFor(4 * SECOND_NS);
+
+        assertThat(broker.isClosed()).isTrue();
+        assertThat(broker.listMessages("35=5")).isEmpty();
+    }
+
+    private void logOutAfterACancelWithoutANotice() {
         cutOffPrimary();
         refuseReplace("SELL", "X");
         broker.allowClose();
@@ -228,9 +250,7 @@ class ReusedClOrdIdNoticeScenarioTest extends RestingOrderScenario {
         simulator.runFor(3 * SECOND_NS);
 
         assertThat(broker.listMessages("11=C")).isEmpty();
-        KnownIssue.expectFailure(
-                "the Logout",
-                () -> assertThat(broker.listMessages("35=5")).as("the Logout").isEmpty());
+        assertThat(broker.listMessages("35=5")).as("the Logout").isEmpty();
     }
 
     @Test

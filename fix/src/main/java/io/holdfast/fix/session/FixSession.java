@@ -279,7 +279,11 @@ public final class FixSession {
         }
         lastResponseNs = Math.min(lastResponseNs, nowNs);
         boolean mayWait = nowNs - lastResponseNs < getMassAnswerTimeoutNs();
-        if (mayWait && host.pollUnfinishedAnswers()) {
+        // The answer to the broker's Logout says that every request has had a response.
+        boolean lacksResponse = resetLogon == null
+                && endReason == DisconnectReason.LOGOUT_BY_BROKER
+                && host.hasHeldRequestWithoutResponse();
+        if (mayWait && (lacksResponse || host.pollUnfinishedAnswers())) {
             return true;
         }
         if (resetLogon != null) {
@@ -296,6 +300,8 @@ public final class FixSession {
             if (nowNs - lastResponseNs < GAP_PROBE_TIMEOUT_NS && host.probeBrokerGap()) {
                 return true;
             }
+            host.endOutputWithoutLogout();
+        } else if (lacksResponse) {
             host.endOutputWithoutLogout();
         } else if (tryRequestConfirmation(nowNs)) {
             return true;

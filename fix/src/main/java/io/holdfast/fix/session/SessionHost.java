@@ -43,6 +43,11 @@ public interface SessionHost extends GapQueueBudget {
     /** Tells whether a request still waits for its first response. */
     boolean hasUnansweredRequests();
 
+    /** Tells whether a request has had no response, and can get none before an outage ends. {@link #hasUnansweredRequests} omits those. */
+    default boolean hasHeldRequestWithoutResponse() {
+        return false;
+    }
+
     /** Ends this session once its output is written, and logs on again over the same connection with the unauthenticated {@code logonBytes}. */
     void restartSession(LogonRequest logon, byte[] logonBytes);
 

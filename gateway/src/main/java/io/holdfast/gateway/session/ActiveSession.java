@@ -691,6 +691,11 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
     }
 
     @Override
+    public boolean hasHeldRequestWithoutResponse() {
+        return flow.hasHeldRequestWithoutResponse();
+    }
+
+    @Override
     public boolean awaitsFinalReports() {
         return getOpenOrderCount() > 0 && client.getLeaderlessNs() < Deadlines.MIN_OUTAGE_NS;
     }

@@ -122,7 +122,7 @@ final class LateResponder {
                 removeUnreportedHead(flow, orders);
             } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
                 return;
-            } else if (canRefuse(request, queue.getHeadRequestNumber() != 0)) {
+            } else if (canRefuse(request, queue.getHeadRequestNumber() != 0) && !mayRejectBeLost(isConnected)) {
                 if (request.requestType() == RequestType.REPLACE) {
                     holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER) {
@@ -154,10 +154,22 @@ final class LateResponder {
                 if (noticeLength > 0) {
                     sendResponse(flow, outbound, notice);
                 } else {
+                    // A resend may be a repeat, which gets no report.
+                    if (request.possDup() != Flag.TRUE) {
+                        flow.markHeadWithoutResponse();
+                    }
                     flow.removeHead();
                 }
             }
         }
+    }
+
+    /** A reject that no connection takes is lost if a reset elsewhere fences its record. A held request outlasts that reset. */
+    private boolean mayRejectBeLost(boolean isConnected) {
+        return !isConnected
+                && !Messages.isQuery(request.requestType())
+                && !client.isCommittingPromptly()
+                && client.getActiveVersion() >= ClusterVersion.V6;
     }
 
     /** Outside an outage, the commit of earlier responses frees the lease, so a burst must not exhaust it. */

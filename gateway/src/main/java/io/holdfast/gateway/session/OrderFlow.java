@@ -72,6 +72,9 @@ final class OrderFlow {
 
     private long lastAnsweredSeqNum;
 
+    /** The inbound number of the last request that was held without a notice. */
+    private long lastUnnotifiedSeqNum;
+
     // The queued bytes that the firm has been charged for, and the end of the last charged record.
     private int chargedBytes;
     private long recordEndPosition;
@@ -147,6 +150,15 @@ final class OrderFlow {
     /** Tells whether a new order or replace has had no report yet, even if it has left the queue. */
     boolean hasUnreportedOrders() {
         return lastOrderSeqNum > lastAnsweredSeqNum;
+    }
+
+    /** Takes note that the oldest request leaves the queue without a notice, so that its report is its first response. */
+    void markHeadWithoutResponse() {
+        lastUnnotifiedSeqNum = queue.getHeadSeqNum();
+    }
+
+    boolean hasHeldRequestWithoutResponse() {
+        return lastUnnotifiedSeqNum > lastAnsweredSeqNum;
     }
 
     void chargeLateResponse(int responseCount, long recordBytes) {
