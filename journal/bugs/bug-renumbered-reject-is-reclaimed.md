@@ -11,4 +11,4 @@ renumbered run breaks that: it has its original's record. Once the original was 
 
 **Test.** `EndOfDayTest.keepsRenumberedLocalMessageThatFollowsANewerRecord`.
 
-**Limit.** 0.3.0 has the bug, and a record that it has dropped stays lost. A resend that reaches it still waits forever.
+**Limit.** 0.3.0 has the bug, and a record that it has dropped stays lost. A resend [gap-fills it](bug-144-resend-of-reclaimed-reject-never-ends.md).

@@ -314,7 +314,8 @@ final class ReadSlot implements Worker.Task {
                 Math.max(request.fromSeqNum(), lastSeqNum + 1),
                 seqNums.length,
                 (seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount) -> {
-                    if (!state.dropCopyScopes.isDiscarded(sessionId, reportIndex)) {
+                    boolean isReclaimed = reportIndex == 0 && state.store.isReclaimed(locator);
+                    if (!isReclaimed && !state.dropCopyScopes.isDiscarded(sessionId, reportIndex)) {
                         handler.onItem(
                                 seqNum, reportIndex, isPossResend, pendingStatus, runIndex, locator, followingCount);
                     }

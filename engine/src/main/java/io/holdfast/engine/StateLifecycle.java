@@ -350,7 +350,7 @@ final class StateLifecycle implements Agent {
     }
 
     static RetainedRecords.Factory createScanFactory(EngineState state) {
-        return range -> new RetainedReportScan(state.directory, state.streams, state.runs, range);
+        return range -> new RetainedReportScan(state.directory, state.streams, state.runs, state.store, range);
     }
 
     private EngineState createState(StateMemory memory) {

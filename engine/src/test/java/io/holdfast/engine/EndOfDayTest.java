@@ -5,13 +5,16 @@ import static io.holdfast.engine.TestMessages.encodeCloseDay;
 import static io.holdfast.engine.TestMessages.encodeVenue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.engine.store.StoreRepairer;
 import io.holdfast.platform.DiskFile;
 import io.holdfast.platform.FileExtent;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.FetchStatus;
 import io.holdfast.protocol.sbe.Flag;
+import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SessionStateDecoder;
+import io.holdfast.protocol.sbe.SetSequenceNumbersEncoder;
 import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,11 +133,66 @@ class EndOfDayTest {
         fixture = new EngineFixture(4, EngineConfig.forSimulation(), ClusterVersion.V4);
         TestSession absent = renumberLocalMessageBehindANewerRecord();
         assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        activateLatestVersion();
+        StoreRepairer repairer = fixture.engine.getStoreRepairer();
+        assertThat(absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status())
+                .isEqualTo(FetchStatus.NOT_YET);
+        fixture.waitUntil(() -> repairer.getMissingRecord() != null);
 
-        FetchStatus status =
-                absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status();
+        assertThat(repairer.tryMarkReclaimed()).isTrue();
 
-        KnownIssue.expectFailure("NOT_YET", () -> assertThat(status).isEqualTo(FetchStatus.OK));
+        assertThat(absent.resendAll()).containsExactly("3=local 3*");
+        fixture.waitUntil(() -> fixture.engine.getStorageCounters().reports().getUnrepairedCount() == 0);
+        assertThat(fixture.scrubFiles()).isZero();
+    }
+
+    @Test
+    void endsAResendThatReachesALocalMessageWhoseSegmentVersionFourHasDeleted() {
+        fixture = new EngineFixture(4, EngineConfig.forSimulation(), ClusterVersion.V4);
+        TestSession absent = deleteSegmentOfRenumberedLocalMessage();
+
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+
+        assertThat(absent.resendAll()).containsExactly("3=local", "11=local 3*");
+    }
+
+    @Test
+    void endsThatResendAfterALaterCloseHasMarkedTheDeletedSegment() {
+        fixture = new EngineFixture(4, EngineConfig.forSimulation(), ClusterVersion.V4);
+        TestSession absent = deleteSegmentOfRenumberedLocalMessage();
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+        activateLatestVersion();
+        closeDay();
+        StoreRepairer repairer = fixture.engine.getStoreRepairer();
+        assertThat(absent.fetchResend(absent.getEpoch(), 1, Long.MAX_VALUE).status())
+                .isEqualTo(FetchStatus.NOT_YET);
+        fixture.waitUntil(() -> repairer.getMissingRecord() != null);
+
+        assertThat(repairer.tryMarkReclaimed()).isTrue();
+
+        assertThat(absent.resendAll()).containsExactly("3=local", "11=local 3*");
+        fixture.waitUntil(() -> fixture.engine.getStorageCounters().reports().getUnrepairedCount() == 0);
+        assertThat(fixture.restoreSnapshot(fixture.takeSnapshot())).isTrue();
+    }
+
+    @Test
+    void takesNoDamagedLocalMessageForReclaimedUnlessItWasRenumbered() {
+        TestSession absent = fixture.addSession("F");
+        TestSession busy = fixture.addSession("G");
+        absent.logOn(PRIMARY);
+        busy.logOn(PRIMARY);
+        absent.sendBusinessReject(2, 0);
+        executeTrades(busy, 500);
+        busy.sendWatermark(2000, 2000);
+        closeDay();
+        closeDay();
+        List<FileExtent> snapshot = fixture.takeSnapshot();
+        fixture.node.getDisk().deleteFile(snapshot.get(1).path());
+        assertThat(fixture.restoreSnapshot(snapshot)).isTrue();
+        StoreRepairer repairer = fixture.engine.getStoreRepairer();
+        fixture.waitUntil(() -> repairer.getMissingRecord() != null);
+
+        assertThat(repairer.tryMarkReclaimed()).isFalse();
     }
 
     @Test
@@ -288,6 +346,36 @@ class EndOfDayTest {
             }
         }
         return byteCount;
+    }
+
+    /** A raised outbound number leaves the original of the newer reject ahead of both repeats. */
+    private TestSession deleteSegmentOfRenumberedLocalMessage() {
+        TestSession absent = fixture.addSession("F");
+        TestSession busy = fixture.addSession("G");
+        absent.logOn(PRIMARY);
+        busy.logOn(PRIMARY);
+        absent.sendBusinessReject(2, 0);
+        executeTrades(busy, 500);
+        busy.sendWatermark(2000, 2000);
+        closeDay();
+        absent.sendBusinessReject(3, 0);
+        absent.close(0, 0);
+        fixture.applyCommands(TestMessages.encodeMessage(buffer -> new SetSequenceNumbersEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .sessionId(absent.sessionId)
+                .nextInboundSeqNum(0)
+                .nextOutboundSeqNum(10)
+                .limit()));
+        absent.logOn(PRIMARY);
+        absent.sendRecord(record -> record.deliveredSeqNum(2));
+        closeDay();
+        return absent;
+    }
+
+    private void activateLatestVersion() {
+        for (int version = ClusterVersion.V5; version <= ClusterVersion.LATEST; version++) {
+            fixture.applyCommands(TestMessages.encodeActivation(version));
+        }
     }
 
     private void closeDay() {

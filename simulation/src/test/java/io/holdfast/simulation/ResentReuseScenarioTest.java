@@ -4,6 +4,7 @@ import static io.holdfast.simulation.Durations.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.testsupport.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,11 @@ class ResentReuseScenarioTest extends RestingOrderScenario {
                 .singleElement()
                 .asString()
                 .contains("|35=9|", "|102=1|");
+        KnownIssue.expectFailure(
+                "the order of the notice",
+                () -> assertThat(broker.listMessages("11=CANCEL-K").getFirst())
+                        .as("the order of the notice")
+                        .contains("|37=3|"));
     }
 
     @Test

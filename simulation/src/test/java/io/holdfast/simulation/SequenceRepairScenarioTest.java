@@ -61,6 +61,34 @@ class SequenceRepairScenarioTest {
                 "A scheduled reset is due", () -> assertThat(reply).contains("|35=A|"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 50})
+    void takesAnyLogonThatExpectsTheFirstMessageForAScheduledReset(int seqNum) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, seqNum, "789=1");
+
+        assertThat(venue.waitForMessage("56=S0")).contains("|35=A|", "|34=1|", "|789=1|");
+        venue.broker.resendMessage(1, "4", "123=Y|36=" + (seqNum + 1));
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+    }
+
+    @Test
+    void takesNoOutdatedMsgSeqNumForAScheduledReset() {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.requestOrdStatus();
+        venue.broker.closeConnection();
+        venue.closeDay();
+
+        venue.broker.tryLogOn(PRIMARY, 3, "141=N");
+
+        String reply = venue.waitForMessage("56=S0");
+        KnownIssue.expectFailure(
+                "the reply", () -> assertThat(reply).as("the reply").contains("|35=5|"));
+    }
+
     @Test
     void answersARequestThatAPausedGatewayHasNotReadAtAScheduledReset() {
         SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
@@ -80,6 +108,34 @@ class SequenceRepairScenarioTest {
                 .asString()
                 .contains("|150=8|");
         assertThat(venue.requestOrdStatus()).isEqualTo("4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAFencedCancelIfAnotherConnectionPrecedesTheScheduledReset(boolean hasResetFlag) {
+        SessionVenue venue = new SessionVenue(Policy.SCHEDULED_RESET);
+        venue.cluster.members.forEach(member -> venue.simulator.getNetwork().partition(member.node, venue.primary));
+        venue.broker.sendMessage("F", "11=C|41=X|55=SYM0|54=1");
+        venue.runForMs(10);
+        venue.broker.closeConnection();
+        venue.runForMs(2000);
+        if (hasResetFlag) {
+            venue.logOnWithReset(BACKUP);
+        } else {
+            venue.logOn(BACKUP);
+            venue.broker.resendMessage(3, "4", "123=Y|36=" + venue.broker.getNextSeqNum());
+        }
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        venue.broker.closeConnection();
+        venue.closeDay();
+        venue.broker.tryLogOn(BACKUP, 1, "141=N");
+        venue.waitForMessage("35=A");
+
+        venue.endFaults();
+        venue.runForMs(3000);
+
+        assertThat(venue.requestOrdStatus()).isEqualTo("0");
+        assertThat(venue.broker.listMessages("11=C")).singleElement().asString().contains("|35=9|");
     }
 
     @ParameterizedTest

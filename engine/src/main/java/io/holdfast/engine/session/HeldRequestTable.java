@@ -158,8 +158,9 @@ public final class HeldRequestTable {
                 // The broker resends it, or gap-fills it and trusts a status answer.
                 return SETTLED;
             }
-            if (sessions.logonHistory.getResetLogonSeqNum(sessionId) == 0) {
-                // With 141=Y the broker has given it up, so a cancel too must not take effect behind later requests.
+            if (request.sessionEpoch() != getResetEpoch(sessionId)
+                    || sessions.logonHistory.getResetLogonSeqNum(sessionId) == 0) {
+                // The broker has given it up by 141=Y, or may have done so on a connection before the scheduled reset.
                 requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
             }
         }

@@ -164,6 +164,7 @@ public final class LogonApplier {
                 step,
                 logon.inboundSeqNum(),
                 logon.nextExpectedSeqNum(),
+                logon.nextExpectedSeqNum() == 1 && table.version.isAtLeast(ClusterVersion.V6),
                 logon.reset() == Flag.TRUE,
                 logon.invalid() == Flag.TRUE,
                 table.brokerClocks.isOlder(clientId, logon, step, timestampNs),

@@ -11,6 +11,7 @@ final class LogonRules {
 
     /**
      * @param nextExpectedSeqNum NextExpectedMsgSeqNum(789), or 0
+     * @param expectsFirstMessage whether its NextExpectedMsgSeqNum(789) is 1, from cluster version 6
      * @param isOlder whether it was sent before the accepted Logon
      * @param isAuthenticationOutdated whether the session's definition has changed since the gateway authenticated it
      */
@@ -18,6 +19,7 @@ final class LogonRules {
             LogonStep step,
             long inboundSeqNum,
             long nextExpectedSeqNum,
+            boolean expectsFirstMessage,
             boolean hasResetFlag,
             boolean hasInvalidField,
             boolean isOlder,
@@ -74,6 +76,7 @@ final class LogonRules {
     private static Numbering selectNumbering(Attempt attempt, Session session) {
         // Failed Logons raise the number of a broker that has reset, so any number that cannot be the old one counts.
         boolean hasRestarted = attempt.inboundSeqNum() == 1
+                || attempt.expectsFirstMessage()
                 || attempt.inboundSeqNum() < session.nextInboundSeqNum()
                 || (session.nextInboundSeqNum() == 1 && session.unusedSeqNum() == 1);
         if (attempt.hasResetFlag() || (session.isResetDue() && hasRestarted)) {

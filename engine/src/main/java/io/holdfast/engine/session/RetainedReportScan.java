@@ -1,7 +1,11 @@
 package io.holdfast.engine.session;
 
+import io.holdfast.engine.store.Locator;
 import io.holdfast.engine.store.PositionRange;
+import io.holdfast.engine.store.ReportStore;
 import io.holdfast.engine.store.RetainedRecords;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -14,16 +18,23 @@ public final class RetainedReportScan implements RetainedRecords {
     private final SessionDirectory directory;
     private final ReportStreams streams;
     private final SequenceRuns runs;
+    private final ReportStore store;
     private final PositionRange range;
+    private final Set<Long> expiredRepeatPositions = new HashSet<>();
     private int sessionId;
     private long reportIndex;
     private long run;
 
     public RetainedReportScan(
-            SessionDirectory directory, ReportStreams streams, SequenceRuns runs, PositionRange range) {
+            SessionDirectory directory,
+            ReportStreams streams,
+            SequenceRuns runs,
+            ReportStore store,
+            PositionRange range) {
         this.directory = directory;
         this.streams = streams;
         this.runs = runs;
+        this.store = store;
         this.range = range;
     }
 
@@ -37,6 +48,11 @@ public final class RetainedReportScan implements RetainedRecords {
             }
         }
         return !directory.hasSession(sessionId);
+    }
+
+    @Override
+    public boolean mayBeReclaimed(long position) {
+        return expiredRepeatPositions.contains(position);
     }
 
     /** Returns false if the session has no further report in the range. */
@@ -62,8 +78,18 @@ public final class RetainedReportScan implements RetainedRecords {
         if (!runs.mayHaveLocalMessage(sessionId, run, range.end())) {
             return false;
         }
-        runs.findLocalMessage(sessionId, run++).ifPresent(locator -> passIfInRange(locator, consumer));
+        runs.findLocalMessage(sessionId, run).ifPresent(locator -> visitLocalMessage(locator, consumer));
+        run++;
         return true;
+    }
+
+    private void visitLocalMessage(long locator, LongConsumer consumer) {
+        if (range.overlapsRecord(locator) && !store.isReclaimed(locator)) {
+            if (runs.isExpiredRepeat(sessionId, run)) {
+                expiredRepeatPositions.add(Locator.getPosition(locator));
+            }
+            consumer.accept(locator);
+        }
     }
 
     private void passIfInRange(long locator, LongConsumer consumer) {

@@ -439,6 +439,12 @@ public final class SequenceRuns {
                 : OptionalLong.empty();
     }
 
+    /** Tells whether a run of local messages is a renumbered one whose record is of a reclaimed day. */
+    boolean isExpiredRepeat(int sessionId, long run) {
+        return (getField(sessionId, run, COUNT_AND_FLAG) & 1) != 0
+                && Locator.getPosition(getField(sessionId, run, TARGET)) < segments.getReclaimPosition();
+    }
+
     /** Returns the first run that ends after {@code seqNum}. */
     private long findRun(int sessionId, long seqNum) {
         long low = getFirstRun(sessionId);

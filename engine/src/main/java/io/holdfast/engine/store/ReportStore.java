@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,10 @@ public final class ReportStore {
 
     final DamagedSlices damagedSlices = new DamagedSlices();
     final ReplacementFiles files;
+
+    /** The records that the state still names, although a close under cluster version 4 has reclaimed them on every matcher. */
+    final LongHashSet reclaimedPositions = new LongHashSet();
+
     private final Disk disk;
     private final Worker writeWorker;
     private final StoreConfig config;
@@ -215,6 +220,12 @@ public final class ReportStore {
                 ? damagedSlices.isInLostRange(getSlice(position), position)
                 : damagedSlices.hasLostRecord(getSlice(position))
                         || damagedSlices.hasLostRecord(getSlice(position + RecordFormat.MAX_SIZE));
+    }
+
+    /** Tells whether the record's segment is deleted, or a repair has found that every matcher has reclaimed the record. */
+    public boolean isReclaimed(long locator) {
+        long position = Locator.getPosition(locator);
+        return !segments.isLive(position / config.segmentSize()) || reclaimedPositions.contains(position);
     }
 
     /** Returns false for a file that has been reclaimed or replaced since it was listed. */

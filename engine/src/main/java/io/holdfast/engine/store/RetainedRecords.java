@@ -11,4 +11,9 @@ public interface RetainedRecords {
 
     /** Passes on a bounded number of locators, in any order and with repeats. Returns true at the end. */
     boolean scanLocators(LongConsumer consumer);
+
+    /** Tells whether the scanned record at {@code position} is one that a close under cluster version 4 may have reclaimed by mistake. */
+    default boolean mayBeReclaimed(long position) {
+        return false;
+    }
 }

@@ -135,6 +135,10 @@ final class SliceRepair {
         lostRanges.add(lostRange);
     }
 
+    boolean mayBeReclaimed(long position) {
+        return references != null && references.mayBeReclaimed(position);
+    }
+
     boolean hasLostRecord() {
         return searchPosition > 0;
     }

@@ -86,6 +86,25 @@ public final class StoreRepairer {
         }
     }
 
+    /**
+     * Takes the missing record, which no matcher has, for reclaimed if it is a repeated notice or reject of a reclaimed day. The
+     * repair then starts again without it. Returns false for any other record.
+     */
+    public boolean tryMarkReclaimed() {
+        if (target == null
+                || repair == null
+                || missingRecord == null
+                || !repair.mayBeReclaimed(missingRecord.range().start())) {
+            return false;
+        }
+        LOG.warn(
+                "No matcher has the repeated notice or reject of a reclaimed day in {}; a resend gap-fills it",
+                missingRecord.description());
+        target.store.reclaimedPositions.add(missingRecord.range().start());
+        endRepair();
+        return true;
+    }
+
     /** Continues without the missing record, which no matcher has. The slice stays damaged, and is archived without it. */
     public void skipLostRecord() {
         if (target != null && repair != null && missingRecord != null) {

@@ -193,6 +193,9 @@ public final class RecordExchange implements LinkHandler {
                 .filter(member -> !ended.membersWithoutCopy.get(member.index())
                         && (retiredSet.getAsInt() & Membership.toSet(member.index())) == 0)
                 .toList();
+        if (awaitedMembers.isEmpty() && repairer.tryMarkReclaimed()) {
+            return;
+        }
         if (awaitedMembers.isEmpty() && !stopsOnLoss) {
             repairer.skipLostRecord();
         } else if (!awaitedMembers.isEmpty()
