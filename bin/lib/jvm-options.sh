@@ -2,9 +2,16 @@
 
 small_machine_core_count=4
 
+# Fewer cores are a trial's, whose nodes share them and so run no warm-up.
+min_matcher_core_count=4
+
 # By default the JIT leaves out the branches that it has not seen taken, and a failover takes many for the first time.
 # Each would throw the compiled order path away at the worst moment. See journal/decisions/failover.md.
 compile_all_branches=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+
+count_cores() {
+  nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
+}
 
 select_smaller_size() {
   printf '%s\n' "$@" | tr kmg KMG | numfmt --from=iec | sort -n | head -1
@@ -29,7 +36,7 @@ add_node_options() {
     -XX:AutoBoxCacheMax=65536
     "${compile_all_branches[@]}"
   )
-  if (($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) <= small_machine_core_count)); then
+  if (($(count_cores) <= small_machine_core_count)); then
     jvm_options+=(-XX:ConcGCThreads=1 -XX:CICompilerCount=2)
   else
     jvm_options+=(-XX:ConcGCThreads=2 -XX:ParallelGCThreads=2 -XX:CICompilerCount=3)
@@ -80,7 +87,9 @@ select_jvm_options() {
   )
   case $1 in
     matcher)
-      add_node_options 256m 384m 2g
+      # While the heap grows, every thread that allocates waits for one lock, so the warm-up must fit in the initial size.
+      # See journal/bugs/bug-201-rolling-restart-notices.md.
+      add_node_options "$(($(count_cores) < min_matcher_core_count ? 256 : 512))m" 384m 2g
       skip_optimization platform.simulation loadgen gateway fix
       use_huge_pages
       ;;

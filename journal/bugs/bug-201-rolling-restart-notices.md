@@ -1,6 +1,6 @@
 # Bug 201: a rolling restart gave brokers pending notices and rejects
 
-Found by two runs of `RollingRestartTest` in CI, at 1,000 requests/s. They have different causes. **The second is open.**
+Found by two runs of `RollingRestartTest` in CI, at 1,000 requests/s. They have different causes.
 
 ## Rejects without a notice
 
@@ -24,8 +24,19 @@ Twenty of those also had the first failed option below.
 
 **Symptom:** 191 pending notices and 3 rejects in release 0.4.0, whose logs were not kept.
 
-**Tried:** Five of those 23 runs had notices, at up to twelve runnable threads for each core. In the two that were read, a matcher had stood still while only two ran or all were cold.
-One stood still with all its threads for 1.17 s, during its warm-up, and without waiting for a core. Three further runs with a log of the safepoints had no allocation stall,
-and no safepoint over 0.23 s. So the cause of that pause is unknown.
+**Cause:** A matcher's heap started at 256 MB, and its warm-up takes it to between 300 and 530. Once no committed page is free, each thread that needs one calls `fallocate` on ZGC's
+heap file, under that file's lock. On a busy host the lock's holder waits for a core, and all others wait for it. With one of three matchers stopped or recovering, that is an outage.
 
-With one of three matchers stopped, any pause of another is an outage, and the notices are then right. A failure of the test now prints the latency and the incidents.
+A sampler of the kernel stacks of uninterruptible threads showed it. In the failure of 1,454 notices, the match thread was in `shmem_fallocate` for 1.8 s, and the consensus and gateway loops for 0.9 and 1.3 s.
+The only other failure of those six runs, at up to eight runnable threads for each core, also began with such a wait. ZGC's log reports no allocation stall for it, which had misled an earlier search.
+
+**Fix:** With four or more cores the heap starts at 512 MB.
+
+| option | why it was not chosen |
+| --- | --- |
+| The warm-up's thread first allocates one large array | By reading, it would hold up a safepoint while it commits. |
+| A smaller warm-up | Its live objects take 140 MB, spread over a whole simulated cluster. |
+
+**Cost:** Up to 256 MB more resident memory. The JVM's start takes 0.35 s more system time, measured on that busy host.
+
+**Test:** `HostEnvironmentTest.launcherCommitsTheHeapForAMatchersWarmUp` checks the options. Only a starved host shows the stall.

@@ -95,16 +95,31 @@ class HostEnvironmentTest {
     /** A script stands in for the JVM, because the machine may have no locale that translates error texts. */
     @Test
     void launcherKeepsErrorTextsUntranslated(@TempDir Path javaHome) throws IOException {
-        Files.writeString(javaHome.resolve("release"), "JAVA_VERSION=\"25\"\n");
-        Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
-        Files.writeString(
-                java, "#!/bin/sh\necho \"all=$LC_ALL language=$LANGUAGE messages=$LC_MESSAGES ctype=$LC_CTYPE\"\n");
-        Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+        writeStubJdk(javaHome, "echo \"all=$LC_ALL language=$LANGUAGE messages=$LC_MESSAGES ctype=$LC_CTYPE\"");
         ProcessBuilder launcher = Launcher.createProcess(List.of("--version"));
         launcher.environment().putAll(Map.of("JAVA_HOME", javaHome.toString(), "LC_ALL", "C.UTF-8", "LANGUAGE", "de"));
 
         assertThat(CommandRun.runProcess(launcher).assertExitCode(0))
                 .contains("all= language= messages=C ctype=C.UTF-8");
+    }
+
+    /** A warm-up fills the heap beyond its soft maximum, and a heap that grows stalls every thread. */
+    @Test
+    void launcherCommitsTheHeapForAMatchersWarmUp(@TempDir Path javaHome) throws IOException {
+        writeStubJdk(javaHome, "echo \"$@\"");
+        ProcessBuilder launcher = Launcher.createProcess(List.of("matcher"));
+        // nproc prints OMP_NUM_THREADS.
+        launcher.environment()
+                .putAll(Map.of("JAVA_HOME", javaHome.toString(), "OMP_NUM_THREADS", "4", "HOLDFAST_JAVA_OPTS", ""));
+
+        assertThat(CommandRun.runProcess(launcher).assertExitCode(0)).contains("-Xms512m -XX:SoftMaxHeapSize=384m");
+    }
+
+    private static void writeStubJdk(Path javaHome, String script) throws IOException {
+        Files.writeString(javaHome.resolve("release"), "JAVA_VERSION=\"25\"\n");
+        Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\n" + script + "\n");
+        Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
     }
 
     private static CommandRun runCommand(String javaOptions, String... arguments) {
