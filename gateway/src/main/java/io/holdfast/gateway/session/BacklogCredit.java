@@ -21,13 +21,11 @@ final class BacklogCredit {
     /** About 1,000 requests. */
     private static final long MIN_LIMIT_BYTES = 128 * 1024;
 
-    /** Once firms have lacked credit for a second, this part of a firm's limit applies, so that a standing backlog makes no request late. */
+    /** Once a limit is saturated, this part of a second's commits applies, so that a standing backlog makes no request late. */
     private static final int SATURATION_DIVISOR = 3;
 
     /** The total may be this many seconds of the gateway's own commits, because the start of an ordinary overload leaves up to three. */
     private static final int TOTAL_LIMIT_FACTOR = 4;
-
-    private static final long SATURATION_TIMEOUT_NS = 500_000_000L;
 
     /** An outage's backlog must shrink by one byte for this many committed ones. */
     private static final int RECOVERY_DIVISOR = 8;
@@ -41,6 +39,9 @@ final class BacklogCredit {
     /** Those with a backlog during the current interval. */
     private final ArrayList<FirmQueue> activeFirms = new ArrayList<>();
 
+    private final SaturationDetector firmSaturation = new SaturationDetector();
+    private final SaturationDetector totalSaturation = new SaturationDetector();
+
     private long intervalStartNs;
     private long intervalStartBytes;
     private long queuedBytes;
@@ -50,9 +51,6 @@ final class BacklogCredit {
     private boolean isInOutage;
     private long recoveringNs;
     private long outageEndPosition;
-    private long deniedIntervalCount;
-    private boolean hasDeniedCredit;
-    private long saturationEndNs;
 
     BacklogCredit(ClusterClient client, RecordStream records, long nowNs) {
         this.client = client;
@@ -76,13 +74,20 @@ final class BacklogCredit {
 
     /** Tells whether a session of {@code firm} that has a backlog may be read. */
     boolean pollCredit(FirmQueue firm) {
+        if (isInOutage) {
+            return true;
+        }
         double firmBytes = getFirmBytes(firm);
-        long maxTotalBytes = Math.max(clusterLimitBytes, TOTAL_LIMIT_FACTOR * limitBytes) + outageBytes;
-        boolean hasCredit = isInOutage
-                || (firmBytes <= getLimitBytes() + outageBytes
-                        && (getBacklogBytes() <= maxTotalBytes || firmBytes * activeFirms.size() <= maxTotalBytes));
-        hasDeniedCredit |= !hasCredit;
-        return hasCredit;
+        if (firmBytes > getLimitBytes() + outageBytes) {
+            firmSaturation.onCreditDenied();
+            return false;
+        }
+        long maxTotalBytes = getTotalLimitBytes() + outageBytes;
+        if (getBacklogBytes() > maxTotalBytes && firmBytes * activeFirms.size() > maxTotalBytes) {
+            totalSaturation.onCreditDenied();
+            return false;
+        }
+        return true;
     }
 
     /** Tells whether an outage has left a standing backlog in which the records of {@code firm} alone exceed the limit. */
@@ -110,7 +115,7 @@ final class BacklogCredit {
         isInOutage = client.isLimitedToRecords()
                 || client.getStallNs() >= (isSaturated() ? Deadlines.MIN_OUTAGE_NS : Deadlines.MIN_LEADER_WAIT_NS);
         if (isInOutage) {
-            outageBytes = Math.max(0, getBacklogBytes() - getLimitBytes() / 2);
+            outageBytes = Math.max(0, getBacklogBytes() - Math.min(getLimitBytes(), getTotalLimitBytes()) / 2);
         }
         if (nowNs - intervalStartNs < INTERVAL_NS) {
             return;
@@ -124,22 +129,22 @@ final class BacklogCredit {
         }
         updateLimit(client.getThroughput());
         clusterLimitBytes = client.getClusterBytesPerSecond();
-        if (hasDeniedCredit) {
-            deniedIntervalCount++;
-            saturationEndNs = nowNs + SATURATION_TIMEOUT_NS;
-        } else if (nowNs - saturationEndNs >= 0) {
-            deniedIntervalCount = 0;
-        }
-        hasDeniedCredit = false;
+        firmSaturation.endInterval(nowNs);
+        totalSaturation.endInterval(nowNs);
     }
 
-    /** A burst that takes under a second is no saturation. */
     private boolean isSaturated() {
-        return deniedIntervalCount >= INTERVALS_PER_SECOND;
+        return firmSaturation.isSaturated() || totalSaturation.isSaturated();
     }
 
     private long getLimitBytes() {
-        return Math.max(clusterLimitBytes, limitBytes) / (isSaturated() ? SATURATION_DIVISOR : 1);
+        return Math.max(clusterLimitBytes, limitBytes) / (firmSaturation.isSaturated() ? SATURATION_DIVISOR : 1);
+    }
+
+    private long getTotalLimitBytes() {
+        return totalSaturation.isSaturated()
+                ? limitBytes / SATURATION_DIVISOR
+                : Math.max(clusterLimitBytes, TOTAL_LIMIT_FACTOR * limitBytes);
     }
 
     private void updateLimit(CommitThroughput throughput) {
