@@ -14,7 +14,7 @@ No order was lost or answered wrongly.
    and its runs of rejects became too short to save work.
 
 **Fix:** The window also grows with the time that the untransmitted records need. The credit of one firm is a second of the whole cluster's commits, which the leader's status now carries as `appliedBytes`.
-The equal share applies only above a total of at least four seconds of the gateway's own.
+The equal share applies only above a total of at least four seconds of the gateway's own. Once that has denied credit for a second, the earlier tight limit applies until the flood has drained.
 
 | simulated, 600 sessions, 3 times the capacity, one leader pause | first responses after 2 s | longest wait for an outcome, s | refusals after the overload, s |
 | --- | --- | --- | --- |
@@ -25,8 +25,24 @@ The equal share applies only above a total of at least four seconds of the gatew
 | That, and no credit at all | no | 3.5 | under 1 |
 | Both fixes | no | 3.8 | under 1 |
 
-The last three rows but the final one also gave a gateway with waiting records the largest growth for fairness. That made no consistent difference, and was dropped. Removing the credit would bring back bugs 174 and 175.
+The fourth and fifth rows also gave a gateway with waiting records the largest growth for fairness. That made no consistent difference, and was dropped. Removing the credit would bring back bugs 174 and 175.
 The first guess, that the buffers' budget stopped the reading, was wrong: half of that budget is only where the read-ahead of unparsed input ends.
+
+Without the return to the tight limit, forty firms whose cancels and replaces were three times the capacity kept 15 MB of holds standing, for 49 s beyond the overload. With it, the records ended with the overload, and the rest waited in those firms' sockets.
+
+On one machine, 2e79099c, which lacks only that return, ran `bench overload --resting 300000 --capacity 80143 --duration 16 --warm-up 8 --kill-leader` alternately with 0.4.0. Steal time was 0.6% in its first run, and under 0.2% in the others.
+That machine was slower than the one with this capacity.
+
+| | 0.4.0, 1.5 times | 2e79099c | 0.4.0, 3 times | 2e79099c |
+| --- | --- | --- | --- | --- |
+| First responses after over 2 s | 0, 0, 0 | 0, 0, 0 | 0, 23,808, 0 | 0, 0, 0 |
+| The longest wait for an outcome, s | 2.3, 2.9, 2.2 | 6.9, 6.0, 1.9 | 3.1, 2.8, 1.9 | 5.6, 3.1, 5.3 |
+| The light firms' refusals | 3,445, 2,849, 2,096 | 110, 384, 106 | 8,758, 9,758, 7,114 | 7,502, 3,225, 3,281 |
+| Their p99, s | 2.0, 2.4, 1.7 | 0.9, 1.3, 0.4 | 2.8, 1.9, 1.5 | 3.0, 1.1, 1.4 |
+| Accepted, % of the capacity | 67, 67, 65 | 62, 73, 107 | 95, 67, 88 | 73, 101, 110 |
+| Refusals after the overload, s | 1.1, 0.7, 0.5 | 3.3, 0.4, 0.4 | 3.3, 2.0, 0.6 | 0.5, 0.1, 0.1 |
+
+**Open:** A held cancel's outcome takes about twice as long as in 0.4.0, because records no longer precede all requests. Light firms still get refusals.
 
 **Test:** `OverloadOnsetScenarioTest`, which has late first responses without the fix.
 
