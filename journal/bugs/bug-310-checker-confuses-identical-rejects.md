@@ -6,6 +6,7 @@
 
 **Cause:** After a reset, the broker had sent another request with the same MsgSeqNum and ClOrdID. `MessageRecorder` linked a reject with 97=Y to the latest of them, whatever its type.
 
-**Fix:** The request must have the reject's RefMsgType(372). Among those that are already rejected it is the first, so the repeats of one reject keep one identity.
+**Fix:** The request must have the reject's RefMsgType(372). It is the latest such request, unless its reject has a higher number than the repeat, or the connection has repeated it already.
+The first fix took the earliest one, which hid an illegal repeat of the later reject.
 
-**Test:** `LogonSimulationTest` has the first seed. The second passes on its commit with this change. [The review](../reviews/changed-tests-of-0.5.0.md) has the verdict on its strictness.
+**Test:** `MessageRecorderTest`. `LogonSimulationTest` has the first seed. The second passes on its commit with the first fix. [The review](../reviews/changed-tests-of-0.5.0.md) has the verdict on its strictness.

@@ -95,3 +95,23 @@ Reviewed by reading only.
 A legal gap fill of the later reject can now fail falsely.
 
 Such rejects are indistinguishable by body; ExecutionReport links are unchanged. Accept, recording these limits. Preventing such collisions in the generator would remove them.
+
+## The changes from 271030bc to 9c598929
+
+Reviewed by a model that wrote none of this release up to then, from the diffs. It also read four fixtures since 28ecaef4 that no review had covered.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `ReportIndexTest`, `ReportRepairTest`: a purge also deletes unconfirmed status answers | **Looser** than 271030bc, as strict as 0.4.0 | No sentence allows it: "every answer can be resent". It takes an operator's command on a disabled firm, and is a stated limit. Both lists are compared exactly, and the unconfirmed order reports must stay. |
+| `FencedRequestScenarioTest` expects 35=9 instead of 150=4 for a cancel without a notice after 141=Y | Allowed | "A cancel is never given up on" is said of one that gets a notice, which still needs 150=4. The other one is like a gap-filled request, of which "the venue's reports and a status request tell whether it executed". It still needs exactly one outcome. One case takes its expectation from whether a notice came, so it does not require that notice. |
+| `SegmentCompressionTest.aReplayWaitsForTheCompression` | As strict | It moved into a helper, with the same limit of 8 and the same comparison of the reports. |
+| `RequestCostTest.cancelByAnUnknownOrderIdIndexesNoOrders` uses carried-over orders | Stricter | Only those were indexed, so the old form passed without the fix. The limit is the same. |
+| `AuditAfterTakeoverTest` | Stricter | An expected failure became an assertion on every notice and reject. The assertion that the next date has the last response described the bug, and is now an expected failure of the opposite. |
+| `BackupTest` | As strict | It adds the expected failure of bug 308. Its unchanged exit code 0 asserts that bug, and must go with the fix. |
+| `FullDiskRestartScenarioTest`, `HeldCopyScenarioTest` | Stricter | Two expected failures became assertions. |
+| `BacklogScenarioTest`, `ConfirmationScenarioTest`, `LearnerLogTest`, `SimulatedLearner`, `DataLossRecoveryTest` | Stricter | They only add cases. |
+| `MessageRecorder` | Was looser, now as strict | A repeat belongs to the latest rejected request again, unless that reject has a higher number or this connection has repeated it already. That restores both checks of the last section. `MessageRecorderTest` has the cases. |
+| `NassauFeedReader` | Stricter | It compares the templates of consecutive messages, where it took the first of one template. |
+| `ScheduledAuctionFeature` | Stricter, with one gap | The first calendar has the same draws as before. A quarter of the market seeds may now change it, and those seeds no longer require a status message for each phase. |
+| `state-layouts.txt` | As strict | It only adds regions. No version or constant of an existing one changed. |
+| `SessionVenue` | As strict | It upgrades through each version, answers the last TestRequest instead of the first, and has two new helpers. No assertion was removed. |

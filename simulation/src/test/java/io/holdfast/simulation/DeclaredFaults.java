@@ -6,10 +6,8 @@ import io.holdfast.loadgen.check.VenueRules;
 import io.holdfast.protocol.FailedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The faults of one run that excuse something in the brokers' record. */
 final class DeclaredFaults {
@@ -29,7 +27,7 @@ final class DeclaredFaults {
     final List<VenueRules.FirmBlock> firmBlocks = new ArrayList<>();
 
     final List<FailedRequest> quarantinedRequests = new ArrayList<>();
-    final Set<String> sessionsWithQuarantinedCancel = new HashSet<>();
+    final List<FailedRequest> quarantinedCancels = new ArrayList<>();
 
     long maxClockErrorNs;
 

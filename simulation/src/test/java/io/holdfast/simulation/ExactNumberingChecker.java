@@ -48,8 +48,8 @@ final class ExactNumberingChecker {
                     type == EventType.LOGON_REFUSED || (type == EventType.SENT_LOGON && event.getCode() != 0);
             if (isRefusal && history.getEventCount() >= sequenceLease) {
                 // The earlier numbers of the messages that now repeat may be gap-filled, and outnumber so small a
-                // lease.
-                logons.clear();
+                // lease. The gap fills so far precede that.
+                checkLogonPairs();
             } else if (type == EventType.GAP_FILL) {
                 gapFills.add(new GapFill(event.getSeqNum(), event.getRangeEnd()));
             } else if (type == EventType.LOGON) {
@@ -65,11 +65,15 @@ final class ExactNumberingChecker {
     }
 
     private void checkNumbering() {
+        checkLogonPairs();
+        gapFills.clear();
+    }
+
+    private void checkLogonPairs() {
         for (int index = 1; index < logons.size(); index++) {
             checkLogon(logons.get(index - 1), logons.get(index));
         }
         logons.clear();
-        gapFills.clear();
     }
 
     private void checkLogon(Logon previous, Logon logon) {

@@ -38,8 +38,10 @@ record InjectedVenueEvents(Simulation simulation, List<Interval> dayCloses, Map<
     }
 
     @Override
-    public boolean hasQuarantinedCancel(SessionProfile session) {
-        return simulation.declaredFaults.sessionsWithQuarantinedCancel.contains(session.name());
+    public boolean isQuarantinedCancel(SessionProfile session, int clOrdId) {
+        return simulation.declaredFaults.quarantinedCancels.stream()
+                .anyMatch(cancel -> cancel.session().equals(session.name())
+                        && cancel.clOrdId().matches(".*-0*" + clOrdId));
     }
 
     @Override

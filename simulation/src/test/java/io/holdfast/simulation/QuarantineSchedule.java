@@ -76,10 +76,6 @@ final class QuarantineSchedule {
                 .toList());
         for (ClusterMember replica : replicas) {
             replica.allowStop(StopCause.FAILED_REQUEST);
-            if (replica instanceof LearnerMember) {
-                // It applies its own log also while it is cut off, perhaps under a corrected build.
-                replica.allowStop(StopCause.MISSED_QUARANTINE);
-            }
             installBuild(replica, /* isCorrected= */ false);
         }
     }
@@ -178,7 +174,7 @@ final class QuarantineSchedule {
         simulation.report.addCount(QUARANTINE_COUNT_NAME, 1);
         markers.add(marker);
         if (defect.isCancelTrigger(marker.clOrdId())) {
-            simulation.declaredFaults.sessionsWithQuarantinedCancel.add(marker.session());
+            simulation.declaredFaults.quarantinedCancels.add(marker);
         }
         if (random.nextBoolean()) {
             // Each of them replays the entry, and some have not yet heard of its marker.
@@ -210,6 +206,10 @@ final class QuarantineSchedule {
 
     private void installBuild(ClusterMember replica, boolean isCorrected) {
         replica.replicaModifier = stateMachine -> defect.plantDefect(stateMachine, isCorrected);
+        if (isCorrected && replica instanceof LearnerMember) {
+            // It applies its own log also while it is cut off, and only a corrected build gets past the request.
+            replica.allowStop(StopCause.MISSED_QUARANTINE);
+        }
     }
 
     private void injectFaultSometimes(int interval) {

@@ -93,6 +93,7 @@ final class Simulation {
                 simulation.learners.ifPresent(SimulatedLearners::startFaults);
                 schedule.injectFaults();
             });
+            StorageSchedule.checkSuspensions(simulation.report);
             return simulation;
         }
         GatewayOperations operations = new GatewayOperations(simulation);
@@ -124,6 +125,7 @@ final class Simulation {
                 FaultSchedule.injectFaults(simulation, random, List.of());
             }
         });
+        StorageSchedule.checkSuspensions(simulation.report);
         // A run that has thrown may have no recording.
         if (simulation.report.getFailures().isEmpty()) {
             market.checkRun(simulation);

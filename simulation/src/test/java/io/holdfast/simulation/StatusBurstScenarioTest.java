@@ -29,7 +29,8 @@ class StatusBurstScenarioTest {
     void respondsToEveryRequestOfABurstThatTakesMoreThanASecond() {
         sendBurst(20_000);
 
-        assertThat(venue.broker.listMessages("150=I")).isNotEmpty();
+        // At least as many as in the burst that takes less than a second.
+        assertThat(venue.broker.listMessages("150=I")).hasSizeGreaterThanOrEqualTo(1000);
     }
 
     /** Two firms send one and a half times the capacity, so the last requests wait for about a second. */

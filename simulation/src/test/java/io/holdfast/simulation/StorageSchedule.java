@@ -11,6 +11,8 @@ import java.util.random.RandomGenerator;
 final class StorageSchedule {
     static final long FIRST_SEED = 5_000_000_000L;
 
+    private static final String SHORTAGE_COUNT_NAME = "storage shortages";
+
     /** So little makes the budget 0, but still holds the copies of held cancels. */
     private static final long MIN_USABLE_BYTES = 1_000_000;
 
@@ -34,7 +36,16 @@ final class StorageSchedule {
         long usageBytes = simulation.cluster.matchers.getFirst().getGauge("budget_used_bytes", "disk");
         long budgetBytes = (long) (usageBytes / random.nextDouble(0.8, 1));
         simulator.schedule(random.nextLong(loadNs / 4), () -> limitBudgets(budgetBytes, endNs));
-        simulation.report.addCount("storage shortages", 1);
+        simulation.report.addCount(SHORTAGE_COUNT_NAME, 1);
+    }
+
+    /** The brokers' checker takes a suspension from the matchers' log, so its cause is checked here. */
+    static void checkSuspensions(RunReport report) {
+        if (!report.suspensions.isEmpty()
+                && report.getCount(SHORTAGE_COUNT_NAME) + report.getCount(FaultType.MATCHER_FULL_DISK.getCountName())
+                        == 0) {
+            report.addFailure("a firm was suspended without a storage shortage or a full disk");
+        }
     }
 
     private void limitBudgets(long budgetBytes, long endNs) {

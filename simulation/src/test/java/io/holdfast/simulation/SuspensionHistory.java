@@ -27,6 +27,10 @@ final class SuspensionHistory {
         }
     }
 
+    boolean isEmpty() {
+        return starts.isEmpty();
+    }
+
     /** Lists the intervals in which a suspension of {@code firm} can have had an effect, shifted by {@code originNs}. */
     List<Interval> listIntervals(String firm, List<MatcherMember> matchers, long originNs, long nowNs) {
         return starts.stream()

@@ -11,6 +11,7 @@ import io.holdfast.loadgen.history.Outcome;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -221,25 +222,45 @@ final class MessageRecorder {
 
     /**
      * A reject with 97=Y follows a refused Logon or a reset, so its request may be of any numbering. If several have its number, type and
-     * ClOrdID, it is the latest unanswered one, or else the first rejected one, which keeps the repeats of one reject together.
+     * ClOrdID, it is the latest without another outcome whose reject it can repeat.
      */
     private int findRequestOfRepeat(int seqNum, int refMsgType, SessionHistory history) {
+        IntHashSet excludedIndexes = new IntHashSet();
+        boolean isSameConnection = true;
+        boolean isSameNumbering = true;
         int latestIndex = 0;
-        int firstRejectedIndex = 0;
-        for (int index = event.getIndex(); index > 0; index--) {
+        int latestRejectedIndex = 0;
+        for (int index = event.getIndex() - 1; index > 0; index--) {
             EventType type = history.getEvent(index, request).getType();
-            if (type.isRequest() && request.getSeqNum() == seqNum && request.getClOrdId() == event.getClOrdId()) {
-                boolean hasType = getMsgType(type) == refMsgType;
-                if (hasType && request.getOutcome() == Outcome.UNANSWERED) {
-                    return index;
+            if (type == EventType.LOGON) {
+                isSameConnection = false;
+                isSameNumbering &= !request.hasFlag(Event.RESET);
+            } else if (type == EventType.BUSINESS_REJECT && isSameNumbering) {
+                boolean isRepeat = request.hasFlag(Event.POSS_RESEND);
+                if (isRepeat
+                        && request.getSeqNum() == event.getSeqNum()
+                        && request.getBodyHash() == event.getBodyHash()) {
+                    return request.getLink();
                 }
-                if (hasType && request.getOutcome() == Outcome.BUSINESS_REJECTED) {
-                    firstRejectedIndex = index;
+                // A repeat is numbered above its original, and a connection has at most one of each.
+                if (isRepeat ? isSameConnection : request.getSeqNum() > event.getSeqNum()) {
+                    excludedIndexes.add(request.getLink());
+                }
+            } else if (type.isRequest()
+                    && request.getSeqNum() == seqNum
+                    && request.getClOrdId() == event.getClOrdId()) {
+                Outcome outcome = request.getOutcome();
+                if (getMsgType(type) == refMsgType
+                        && (outcome == Outcome.UNANSWERED || outcome == Outcome.BUSINESS_REJECTED)) {
+                    if (!excludedIndexes.contains(index)) {
+                        return index;
+                    }
+                    latestRejectedIndex = Math.max(latestRejectedIndex, index);
                 }
                 latestIndex = Math.max(latestIndex, index);
             }
         }
-        return firstRejectedIndex != 0 ? firstRejectedIndex : latestIndex;
+        return latestRejectedIndex != 0 ? latestRejectedIndex : latestIndex;
     }
 
     private static int getMsgType(EventType requestType) {

@@ -107,7 +107,7 @@ final class CheckedSession {
         OrderChecker orderChecker = new OrderChecker(
                 history,
                 recording.formatVersion() == 1,
-                options.events().hasQuarantinedCancel(history.getProfile()),
+                clOrdId -> options.events().isQuarantinedCancel(history.getProfile(), clOrdId),
                 chains,
                 new PendingRequests(history, records, chains),
                 new CancelChecker(history, disconnects, records, options, makerCancels, findings),

@@ -24,6 +24,9 @@ final class GatewayRecords {
     /** While no node is faulty, a gateway must learn a record of another one within this time. */
     private static final long RELOAD_TIMEOUT_NS = 1_000_000_000L;
 
+    /** A gateway that has a leader for this time must have settled every request that it had received before. */
+    private static final long COMMIT_TIMEOUT_NS = 3_000_000_000L;
+
     private final SessionHistory history;
     private final GatewayFaults.Lookup gateways;
     private final Event event = new Event();
@@ -183,8 +186,8 @@ final class GatewayRecords {
     }
 
     /**
-     * Returns when the venue repeated a ResendRequest that the broker had discarded, if the request waited behind that gap, or the
-     * maximum value if the connection ended first. Otherwise returns 0.
+     * Returns when the venue repeated a ResendRequest that the broker had discarded, if the request waited behind that gap.
+     * Without a repeat, returns when it was due. Otherwise returns 0.
      */
     long findRepeatedResendRequestNs(int requestIndex) {
         int seqNum = history.getEvent(requestIndex, event).getSeqNum();
@@ -204,17 +207,53 @@ final class GatewayRecords {
         Integer nextIndex = resendRequestIndexes.higher(gapIndex);
         return nextIndex != null && isOneConnection(requestIndex, nextIndex)
                 ? history.getEvent(nextIndex, event).getTimeNs()
-                : Long.MAX_VALUE;
+                : findRepeatDeadlineNs(gapIndex);
     }
 
-    /** Returns whether the request's gateway may have failed before a reset, after which the broker cannot resend it. */
+    /**
+     * The venue asks again after a resend that has gap-filled its ResendRequest. Returns the time of the last resent message on that
+     * connection, or the maximum value without such a gap fill.
+     */
+    private long findRepeatDeadlineNs(int resendRequestIndex) {
+        int seqNum = history.getEvent(resendRequestIndex, event).getSeqNum();
+        long resentNs = Long.MAX_VALUE;
+        for (int index = resendRequestIndex + 1;
+                index < history.getEventCount() && isOneConnection(resendRequestIndex, index);
+                index++) {
+            EventType type = history.getEvent(index, event).getType();
+            boolean coversRequest =
+                    type == EventType.GAP_FILL && event.getSeqNum() <= seqNum && seqNum < event.getRangeEnd();
+            if (coversRequest || (resentNs != Long.MAX_VALUE && type.isReceived() && event.hasFlag(Event.POSS_DUP))) {
+                resentNs = event.getTimeNs();
+            }
+        }
+        return resentNs;
+    }
+
+    /**
+     * Returns whether the request's gateway may have failed before a reset, after which the broker cannot resend it. A failure
+     * excuses nothing once the gateway has had a leader for {@link #COMMIT_TIMEOUT_NS} since the request and the last Logon.
+     */
     boolean mayLoseRequestBeforeReset(int requestIndex) {
         Integer resetIndex = resetIndexes.higher(requestIndex);
         if (resetIndex == null) {
             return false;
         }
         GatewayFaults faults = getFaultsAt(requestIndex);
-        Interval interval = getInterval(requestIndex, resetIndex);
+        Integer logonIndex = logonIndexes.lower(resetIndex);
+        int lastSentIndex = logonIndex == null ? requestIndex : Math.max(requestIndex, logonIndex);
+        Interval lastAttempt = getInterval(lastSentIndex, resetIndex);
+        long endNs = history.getProfile().readsSlowly()
+                ? lastAttempt.endNs()
+                : LongStream.iterate(
+                                lastAttempt.startNs() + COMMIT_TIMEOUT_NS,
+                                timeNs -> timeNs < lastAttempt.endNs(),
+                                timeNs -> timeNs + COMMIT_TIMEOUT_NS / 4)
+                        .filter(timeNs -> !getFaultsAt(lastSentIndex)
+                                .mayLackLeader(new Interval(timeNs - COMMIT_TIMEOUT_NS, timeNs)))
+                        .findFirst()
+                        .orElse(lastAttempt.endNs());
+        Interval interval = new Interval(history.getEvent(requestIndex, event).getTimeNs(), endNs);
         return faults.mayLoseDisk(interval) || faults.mayBeUnreachable(interval);
     }
 

@@ -5,6 +5,7 @@ import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.EventType;
 import io.holdfast.loadgen.history.SessionHistory;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderChecker {
     private final SessionHistory history;
     private final boolean isVersion1;
-    private final boolean hasQuarantinedCancel;
+    private final IntPredicate isQuarantinedCancel;
     private final ClOrdIdChains chains;
     private final PendingRequests pendingRequests;
     private final CancelChecker cancelChecker;
@@ -29,14 +30,14 @@ final class OrderChecker {
     OrderChecker(
             SessionHistory history,
             boolean isVersion1,
-            boolean hasQuarantinedCancel,
+            IntPredicate isQuarantinedCancel,
             ClOrdIdChains chains,
             PendingRequests pendingRequests,
             CancelChecker cancelChecker,
             Findings findings) {
         this.history = history;
         this.isVersion1 = isVersion1;
-        this.hasQuarantinedCancel = hasQuarantinedCancel;
+        this.isQuarantinedCancel = isQuarantinedCancel;
         this.chains = chains;
         this.pendingRequests = pendingRequests;
         this.cancelChecker = cancelChecker;
@@ -279,7 +280,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
         } else if (isHeldCancel
                 && !isDuplicate
-                && !hasQuarantinedCancel
+                && !isQuarantinedCancel.test(request.getClOrdId())
                 && order.isOpen()
                 && order.hasSymbolAndSideOf(request)
                 && order.termsRequestIndex < request.getIndex()) {

@@ -152,6 +152,11 @@ final class TradingHoursChecker {
     }
 
     private Interval getResponseInterval(Event response) {
+        if (session.getProfile().dropCopy()) {
+            // A drop copy's ClOrdIDs are those of other sessions, so its links mean nothing.
+            long timeNs = session.getTransactEpochNs(response) - epochOffsetNs;
+            return new Interval(timeNs - maxClockErrorNs, Math.min(timeNs + maxClockErrorNs, response.getTimeNs()));
+        }
         return new Interval(session.getEvent(response.getLink(), request).getTimeNs(), response.getTimeNs());
     }
 

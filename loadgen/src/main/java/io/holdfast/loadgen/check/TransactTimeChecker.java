@@ -1,9 +1,11 @@
 package io.holdfast.loadgen.check;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
 import io.holdfast.loadgen.history.Recording;
 import io.holdfast.loadgen.history.SessionHistory;
+import java.util.stream.Stream;
 
 /** Checks the TransactTime(60) of one session's ExecutionReports against the brokers' clock and the close of the day. */
 final class TransactTimeChecker {
@@ -70,11 +72,34 @@ final class TransactTimeChecker {
         if (order != null
                 && order.timeInForce == Codes.DAY
                 && history.getEvent(order.acknowledgementIndex, event).getTransactEpochNs() + MILLISECOND_NS
-                        <= closeEpochNs) {
+                        <= closeEpochNs
+                && !(fill.isAuctionFill() && mayBeDeferredUncross(order, fillEpochNs))) {
             findings.addViolation(
                     ViolationKind.TIME_IN_FORCE_IGNORED,
                     fill,
                     "day order filled " + (fillEpochNs - closeEpochNs) / MILLISECOND_NS + " ms after its close");
         }
+    }
+
+    /** The close waits for an uncross that was due by its time, and an outage delays both. */
+    private boolean mayBeDeferredUncross(OrderState order, long fillEpochNs) {
+        VenueEvents events = options.events();
+        long errorNs = options.maxClockError().toNanos();
+        long fillNs = fillEpochNs - epochOffsetNs;
+        if (!events.mayHaveAuctions() || !events.mayCloseDay(new Interval(fillNs - errorNs, fillNs + errorNs))) {
+            return false;
+        }
+        long acceptedEpochNs =
+                history.getEvent(order.acknowledgementIndex, event).getTransactEpochNs();
+        return events.mayEndAuction(
+                        order.symbol,
+                        new Interval(
+                                acceptedEpochNs - epochOffsetNs - errorNs,
+                                options.closeEpochNs() - epochOffsetNs + errorNs))
+                || Stream.concat(
+                                Stream.ofNullable(options.rules().controls().calendar()),
+                                events.findCalendarChange().map(VenueEvents.CalendarChange::calendar).stream())
+                        .flatMap(calendar -> calendar.findAuction(acceptedEpochNs).stream())
+                        .anyMatch(auction -> auction.earliestEndNs() <= options.closeEpochNs());
     }
 }

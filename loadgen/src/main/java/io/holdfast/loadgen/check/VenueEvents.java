@@ -51,8 +51,8 @@ public interface VenueEvents {
     /** Returns whether a report that was created at or after {@code createdNs} may have outlived its retention. */
     boolean mayReclaimReports(long createdNs);
 
-    /** A quarantined cancel and its retries are refused, also after a pending notice. */
-    default boolean hasQuarantinedCancel(SessionProfile session) {
+    /** A quarantined cancel and its retries are refused, also after a pending notice. {@code clOrdId} is an event index. */
+    default boolean isQuarantinedCancel(SessionProfile session, int clOrdId) {
         return false;
     }
 

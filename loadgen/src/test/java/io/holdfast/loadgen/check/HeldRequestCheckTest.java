@@ -2,6 +2,7 @@ package io.holdfast.loadgen.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.holdfast.loadgen.check.GatewayFaults.Interval;
 import io.holdfast.loadgen.history.ChunkPool;
 import io.holdfast.loadgen.history.Codes;
 import io.holdfast.loadgen.history.Event;
@@ -140,15 +141,7 @@ class HeldRequestCheckTest {
 
     @Test
     void reportsFillOfDayOrderOnlyFromItsClose() {
-        Event fill = receiveReport(order, Codes.TRADE);
-        fill.setLink(0);
-        fill.setOrdStatus(Codes.FILLED);
-        fill.setLastQuantity(QUANTITY);
-        fill.setCumulativeQuantity(QUANTITY);
-        fill.setLeavesQuantity(0);
-        fill.setPriceTicks(1);
-        fill.setAveragePriceCentiticks(100);
-        fill.setFillEpochNs(fill.getTimeNs());
+        Event fill = receiveFill();
 
         closeEpochNs = fill.getTimeNs() + 1;
         assertThat(findViolations()).isEmpty();
@@ -280,6 +273,73 @@ class HeldRequestCheckTest {
         assertThat(findViolations()).containsExactly(ViolationKind.REQUEST_OUT_OF_ORDER);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "true, true, true, true",
+        "false, true, true, false",
+        "true, false, true, false",
+        "true, true, false, false"
+    })
+    void acceptsFillAfterTheCloseTimeOnlyInADueUncrossBeforeTheClose(
+            boolean isAuctionFill, boolean isUncrossDue, boolean isClosePending, boolean isAccepted) {
+        Event fill = receiveFill();
+        fill.addFlag(isAuctionFill ? 0 : Event.ADDED_LIQUIDITY);
+        closeEpochNs = fill.getTimeNs();
+
+        assertThat(findViolations(new AuctionEvents(isUncrossDue, isClosePending)))
+                .isEqualTo(isAccepted ? Set.of() : Set.of(ViolationKind.TIME_IN_FORCE_IGNORED));
+    }
+
+    private record AuctionEvents(boolean isUncrossDue, boolean isClosePending) implements VenueEvents {
+        @Override
+        public boolean mayHaveAuctions() {
+            return true;
+        }
+
+        @Override
+        public boolean mayEndAuction(int symbol, Interval interval) {
+            return isUncrossDue;
+        }
+
+        @Override
+        public boolean mayCloseDay(Interval interval) {
+            return isClosePending;
+        }
+
+        @Override
+        public boolean mayCancelOrders(String firm, int symbol, Interval interval) {
+            return false;
+        }
+
+        @Override
+        public boolean mayReclaimReports(long createdNs) {
+            return false;
+        }
+
+        @Override
+        public boolean mayHaveForeignOrders() {
+            return true;
+        }
+
+        @Override
+        public boolean mayDelayResponses(SessionProfile session, Interval interval) {
+            return false;
+        }
+    }
+
+    private Event receiveFill() {
+        Event fill = receiveReport(order, Codes.TRADE);
+        fill.setLink(0);
+        fill.setOrdStatus(Codes.FILLED);
+        fill.setLastQuantity(QUANTITY);
+        fill.setCumulativeQuantity(QUANTITY);
+        fill.setLeavesQuantity(0);
+        fill.setPriceTicks(1);
+        fill.setAveragePriceCentiticks(100);
+        fill.setFillEpochNs(fill.getTimeNs());
+        return fill;
+    }
+
     private void overtakeCancel(int addressIndex) {
         Event cancel = holdCancel();
         logOn(addressIndex);
@@ -347,11 +407,15 @@ class HeldRequestCheckTest {
     }
 
     private Set<ViolationKind> findViolations() {
+        return findViolations(new VenueEvents.Unknown(/* allowOperatorCancels= */ false, allowsDayClose));
+    }
+
+    private Set<ViolationKind> findViolations(VenueEvents events) {
         CheckOptions defaults = CheckOptions.DEFAULT;
         CheckOptions options = new CheckOptions(
                 defaults.responseTimeout(),
                 defaults.gateways(),
-                new VenueEvents.Unknown(/* allowOperatorCancels= */ false, allowsDayClose),
+                events,
                 closeEpochNs,
                 defaults.maxClockError(),
                 VenueRules.UNKNOWN);

@@ -84,8 +84,25 @@ class ResponseTimeoutTest {
         assertThat(closeAndCountTimeouts(List.of())).isEqualTo(timeoutCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4000, 0", "4001, 1"})
+    void timesRequestBehindGapFromTheGapFillIfTheResendRequestIsNeverRepeated(long lastMessageMs, long timeoutCount) {
+        request.setSeqNum(5);
+        Event discarded = appendEvent(EventType.RESEND_REQUEST, 1001);
+        discarded.setCode(Codes.DISCARDED_RESEND_REQUEST);
+        discarded.setSeqNum(8);
+        discarded.setRangeBegin(5);
+        Event gapFill = appendEvent(EventType.GAP_FILL, 2000);
+        gapFill.setSeqNum(8);
+        gapFill.setRangeEnd(9);
+        appendEvent(EventType.HEARTBEAT, lastMessageMs);
+
+        assertThat(closeAndCountTimeouts(List.of())).isEqualTo(timeoutCount);
+    }
+
     private long closeAndCountTimeouts(List<Fault> faults) {
         appendEvent(EventType.DISCONNECTED, 9000);
+        appendEvent(EventType.CONNECTED, 9100);
         appendEvent(EventType.LOGON, 9100);
         appendEvent(EventType.RESEND_REQUEST, 9100);
         Findings findings = new Findings("S");
