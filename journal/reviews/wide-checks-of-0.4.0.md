@@ -13,7 +13,7 @@ Quotations are from the external interface.
 | `OverloadSchedule` has 10% cancels and no faulty minority | Allowed, and still a gap | A cancel is timely "unless that firm's cancels alone exceed its share", which 25% can at half the capacity. The faulty minority forbids 380=4, which an overload requires. So no seed has a flood of cancels in an overload. |
 | Five scenario classes turn isolation off | Allowed | "A timeout of 0 turns isolation off", and their brokers must stay at a gateway that is cut off. Every seed has the default timeout and checks held cancels, as does `IsolationScenarioTest.onlySurvivingSiteLogsOutAndKeepsItsHeldCancel`. |
 | `ClOrdIdChains.mayNameAmbiguousClOrdId` | **Not allowed**, and kept | It excuses bug 182, a known issue against "every request still gets a response within 2 s". It cannot require a close, because the gateway withholds the notice when it may have missed one. It needs a reuse on the same connection without a healthy second since. |
-| `QuarantineSchedule` let any learner stop, and excused every rejected held cancel of a session | Narrowed | Only a learner with a corrected build may stop, and only the quarantined ClOrdID may be rejected. |
+| `QuarantineSchedule` let any learner stop, and excused every rejected held cancel of a session | Narrowed | Only a learner with a corrected build may stop, and only the cancels of the order whose cancel was quarantined may be rejected. |
 | `TradingHoursChecker` with a static band, `CancelChecker.mayExceedDailyLimit` | Narrowed earlier in 0.5.0 | See [the changed tests](changed-tests-of-0.5.0.md#the-looser-checks-corrected). |
 | No jitter of reads and unsynced writes | Partly narrowed earlier in 0.5.0 | `HistoryReadSchedule` delays history reads on each matcher differently. Unsynced writes are delayed only by a slow disk. [The reason](jitter-test-change.md) holds: the jitter overloaded a majority that the seed calls healthy. |
 | `MinorityFaultSchedule` excuses 380=4 in a large audit, and after a restart | Allowed, slightly wide | A status request may be refused "if it could not be answered within 2 s", and only those of an audit of over 1,500 are excused. A check for a wait of 1 s would be wrong, since the excess of a long burst may be refused at once. In the 0.5 s after a restart no majority is healthy. |

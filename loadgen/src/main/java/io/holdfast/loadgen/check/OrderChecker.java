@@ -273,6 +273,7 @@ final class OrderChecker {
 
     private void checkRejectForOrder(Event report, OrderState order, boolean isDuplicate) {
         chains.addRefusedRequest(request, order);
+        order.hasQuarantinedCancel |= isQuarantinedCancel.test(request.getClOrdId());
         if (!order.hasOrderIdOf(report) || report.getOrigClOrdId() != order.currentClOrdId) {
             findings.addViolation(ViolationKind.REPORT_MISMATCH, report, "wrong OrderID or OrigClOrdID, " + order);
         } else if (!pendingRequests.hasValidStatus(report, order)
@@ -280,7 +281,7 @@ final class OrderChecker {
             findings.addViolation(ViolationKind.STATUS_MISMATCH, report, order);
         } else if (isHeldCancel
                 && !isDuplicate
-                && !isQuarantinedCancel.test(request.getClOrdId())
+                && !order.hasQuarantinedCancel
                 && order.isOpen()
                 && order.hasSymbolAndSideOf(request)
                 && order.termsRequestIndex < request.getIndex()) {

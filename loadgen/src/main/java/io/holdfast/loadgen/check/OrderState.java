@@ -29,6 +29,9 @@ final class OrderState {
     /** The last accepted request of any type. The order cannot have finished before that was sent. */
     int lastRequestIndex;
 
+    /** Its later cancels are refused too, until its instrument is resumed. */
+    boolean hasQuarantinedCancel;
+
     int currentClOrdId;
     int quantity;
     int priceTicks;
