@@ -182,6 +182,23 @@ class BacklogScenarioTest {
         assertThat(heavy.broker.listMessages("35=A")).hasSize(1);
     }
 
+    @Test
+    void appliesADeferredSessionsCancelAheadOfItsFutileRecords() {
+        String liveClOrdId = heavy.queueRequest("D", "38=1|40=2|44=1");
+        runStep();
+        leaveStandingBacklog();
+
+        String cancelClOrdId = heavy.queueRequest("F", "41=" + liveClOrdId);
+        offerLoad("G", /* heavyRate= */ 0, /* durationS= */ 2);
+
+        KnownIssue.expectFailure(
+                "the cancel has no outcome",
+                () -> assertThat(heavy.unsettledTimesNs.containsKey(cancelClOrdId))
+                        .as("the cancel has no outcome")
+                        .isFalse());
+        waitForOutcomes();
+    }
+
     /** Returns once the light firm is served again. */
     private void leaveStandingBacklog() {
         limitCapacity();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.holdfast.loadgen.report.LatencyWindow;
 import io.holdfast.loadgen.report.OverloadSummary;
 import io.holdfast.matcher.delivery.DeliveryLimits;
+import io.holdfast.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,16 +28,22 @@ class OverloadOnsetScenarioTest {
     @Test
     void commitsEveryGatewaysRecordsWhileTheOverloadGoesOn() {
         run.runSteps(() -> {
-            run.offerLoad(3, 5 * SECOND_NS);
+            windows.add(run.offerLoad(3, 5 * SECOND_NS));
             run.simulation.cluster.findLeader().orElseThrow().node.pause();
             run.offerLoad(3, 5 * SECOND_NS);
             windows.add(run.offerLoad(3, SECOND_NS));
             windows.add(run.offerLoad(0.6, 3 * SECOND_NS));
         });
 
-        OverloadSummary lastSecond = run.summarizeAll(windows.getFirst());
+        OverloadSummary lastSecond = run.summarizeAll(windows.get(1));
         assertThat(lastSecond.getMaxWaitUs()).isBetween(1L, 2_000_000L);
         assertThat(run.summarizeAll(windows.getLast()).getLastRefusalNs())
-                .isLessThan(windows.getFirst().endNs() + 2 * SECOND_NS);
+                .isLessThan(windows.get(1).endNs() + 2 * SECOND_NS);
+        OverloadSummary lightFirms = run.summarizeLightFirms(windows.getFirst());
+        KnownIssue.expectFailure(
+                "the light firms' refusals",
+                () -> assertThat(lightFirms.getRefusedCount())
+                        .as("the light firms' refusals")
+                        .isZero());
     }
 }

@@ -13,6 +13,7 @@ import com.sun.management.ThreadMXBean;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.Reason;
 import io.holdfast.protocol.sbe.SelfTradePolicy;
+import io.holdfast.testsupport.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -307,6 +308,26 @@ class RequestCostTest {
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(16L * ORDER_COUNT);
         assertThat(reports).map(TestReport::reason).containsExactly(Reason.UNKNOWN_ORDER);
+    }
+
+    @Test
+    void firstCancelByAnEarlierDaysOrderIdIndexesNoOtherOrders() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            fixture.submitRequests(createSell(MAKER, "o" + index, 1, 1).withTimeInForce(GOOD_TILL_CANCEL));
+        }
+        fixture.engine.closeDay();
+        fixture.submitRequests(createCancel(2, "first", "").withOrderNumber(1));
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<TestReport> reports = fixture.submitRequests(
+                createCancel(MAKER, "c", "").withSide('2').withOrderNumber(1));
+
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+        assertThat(reports).map(TestReport::reason).containsExactly(Reason.NONE);
+        KnownIssue.expectFailure(
+                "the allocated bytes",
+                () -> assertThat(allocatedBytes).as("the allocated bytes").isLessThan(16L * ORDER_COUNT));
     }
 
     private void enterSellOrders(int sessionId, int orderCount, int levelCount) {
