@@ -15,5 +15,12 @@ A model showed that two resets then lost 136 of 200 unread rejects. Now such a r
 `repeatsEveryUnconfirmedRejectAtEveryResetAndStoresItOnce` replaces the test that asserted the waiver.
 
 **What remains.** One reset numbers at most 65,536 runs of notices and rejects, to bound its work. `EndOfDayTest.repeatsEveryLocalMessageOfMoreThan65536RunsAfterAReset` is an expected failure.
+These ways out were judged by reading, and not built:
+
+| way out | why not |
+| --- | --- |
+| No bound | Each run stores about 100 bytes in one step, so one broker could stop every firm for as long as it likes. |
+| Keep the runs in place, as after a second reset | Their numbers continue the old sequence. That needs an offset for each numbering in the resend, the audit trail and the archive. |
+| Refuse such a reset | An engine that always sends 141=Y could never log on again. |
 
 **Cost.** 141=Y repeats up to one HeartBtInt of reports. A loop of resets with fewer than 8 runs and 1,024 unconfirmed reports stores about 100 bytes for each run and Logon. A broker that never answers a TestRequest keeps all of its reports in the store.

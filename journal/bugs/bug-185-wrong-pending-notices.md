@@ -9,5 +9,11 @@
 | A fill had 39=1 after the notice of a resent replace | No resent replace counted as pending, because it may have had its outcome. | It counts if the gateway has all ClOrdIDs and lacks this one. | `LateResponderTest.marksAFillAsPendingAfterTheNoticeOfAResentReplace` |
 
 **What remains.** A fill on a later connection lacks the pending status, which only the old connection's gateway knows. `ResetAfterNoticeScenarioTest.keepsThePendingStatusOnTheNextConnection` is an expected failure.
+These ways out were judged by reading, and not built:
+
+| way out | why not |
+| --- | --- |
+| The gateway keeps the amendments for its next connection | It serves only a reset at the same gateway. Any other Logon numbers the fill in the state machine, and a resend takes the status from that run. |
+| The state machine marks the run when it numbers the fill | The held request is committed after the fill. It would have to read the session's unnumbered reports back from the store, in one step of unbounded length. |
 
 **Cost.** In the first two cases the cancel's outcome is its first response, as in [bug 182](bug-182-cancel-without-notice.md).
