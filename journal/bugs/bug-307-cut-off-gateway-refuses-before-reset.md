@@ -6,8 +6,10 @@
 
 **Cause.** `LateResponder` refused them with 380=4, although their connection was closed. The reset fenced that record, and the gateway's queue was empty when it learned of the reset.
 
-**Fix.** From cluster version 6, unless a leader commits promptly, an order or replace of a closed connection is held as expired, like one that a matcher may have seen.
-The matchers refuse it once, also after a reset or the gateway's restart.
+**Fix.** From cluster version 6, unless a leader commits promptly, the reject of a closed connection's order or replace is recorded beside a held request.
+The matchers refuse that with a report only if a reset has fenced the reject, also after the gateway's restart.
+
+**What failed.** Holding the request in place of the reject. It then got 150=8 instead of 380=4 after any outage (`SequenceResetScenarioTest.sendsUnwrittenRejectsAndNoticesInTheirOrder`).
 
 **Test.** `FencedRequestScenarioTest.answersTheUntransmittedRequestsOfAClosedConnection`.
 
@@ -16,4 +18,4 @@ Holding every unconfirmed refusal would give a broker that has read it a second 
 sent the order again under it, and so seem to reject a live order. The interface lets a reject that was never committed be gap-filled.
 `answersOnTheNewConnectionAnOrderThatACutOffGatewayRefuses` is the expected failure.
 
-**Cost.** Such a request gets a pending notice and 150=8 or an OrderCancelReject in place of 380=4, so its ClOrdID is used up. It adds one held request to the record stream.
+**Cost.** Each such reject has a record of its own and a held request. After a fenced one, the ClOrdID is used up. A reset that is committed between a replace's two adjacent entries still loses its reject.

@@ -172,9 +172,10 @@ class ConfirmationScenarioTest {
         venue.runForMs(100);
         venue.fillOrder(2);
         venue.logOn(PRIMARY);
+        venue.fillOrder(1);
+        venue.waitForMessage("14=3");
         venue.broker.sendMessage("2", "7=3|16=0");
         venue.waitForMessage("14=2");
-        venue.fillOrder(1);
         venue.broker.sendMessage("3", "45=" + getSeqNum(venue.waitForMessage("14=3")) + "|373=10");
         venue.waitForMessage("35=5");
 
@@ -182,6 +183,23 @@ class ConfirmationScenarioTest {
         venue.runForMs(1000);
 
         assertThat(listRepeatedQuantities()).containsExactly("0", "1", "2", "3");
+    }
+
+    /** Each Logout leaves the engine with a gap, so each connection starts with a resend. It answers no TestRequest. */
+    @Test
+    void repeatsFromALaterReportOnEachConnectionOfASlowEngine() {
+        venue.fillOrder(40);
+        for (int quantity = 2; quantity <= 6; quantity += 2) {
+            int rejectedSeqNum = getSeqNum(venue.waitForMessage("14=" + quantity));
+            venue.broker.sendMessage("3", "45=" + rejectedSeqNum + "|373=10");
+            venue.waitForMessage("35=5");
+
+            venue.logOn(PRIMARY);
+            venue.broker.sendMessage("2", "7=" + (rejectedSeqNum + 1) + "|16=0");
+            venue.runForMs(1000);
+
+            assertThat(listRepeatedQuantities().getFirst()).isEqualTo("" + quantity);
+        }
     }
 
     /** The engine rejects the new fill first, either ahead of the resend's fill {@code firstQuantity} or after the whole resend. */
@@ -194,9 +212,10 @@ class ConfirmationScenarioTest {
         venue.runForMs(100);
         venue.fillOrder(5000);
         venue.logOn(PRIMARY);
+        venue.fillOrder(1);
+        venue.waitForMessage("14=5001");
         venue.broker.sendMessage("2", "7=4|16=0");
         venue.waitForMessage("14=5000");
-        venue.fillOrder(1);
         for (int quantity : List.of(5001, firstQuantity)) {
             venue.broker.sendMessage("3", "45=" + getSeqNum(venue.waitForMessage("14=" + quantity)) + "|373=10");
             venue.broker.sendMessage("5", "58=SendingTime accuracy problem");

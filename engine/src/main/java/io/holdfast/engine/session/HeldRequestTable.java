@@ -159,8 +159,9 @@ public final class HeldRequestTable {
                 return SETTLED;
             }
             if (request.sessionEpoch() != getResetEpoch(sessionId)
-                    || sessions.logonHistory.getResetLogonSeqNum(sessionId) == 0) {
-                // The broker has given it up by 141=Y, or may have done so on a connection before the scheduled reset.
+                    || sessions.logonHistory.getResetLogonSeqNum(sessionId) == 0
+                    || request.refusal() == Reason.BUSINESS_REJECTED) {
+                // The broker may have given it up before a scheduled reset, or by 141=Y. Or its reject is fenced.
                 requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
             }
         }

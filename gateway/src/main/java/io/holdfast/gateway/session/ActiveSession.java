@@ -788,7 +788,7 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
         long seqNum = message.getLong(Tags.REF_SEQ_NUM);
         boolean isNewMessage = seqNum > grant.replySeqNum() + grant.renumberedCount();
         long firstSeqNum = seqNum >= 1 && seqNum < outbound.getNextSeqNum()
-                ? delivery.onSendingTimeReject(seqNum, isNewMessage && resender.hasResend())
+                ? delivery.onSendingTimeReject(seqNum, isNewMessage && output.hasPassedResend(seqNum))
                 : 0;
         if (firstSeqNum == 0) {
             return false;

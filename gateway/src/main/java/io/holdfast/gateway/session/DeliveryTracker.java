@@ -187,9 +187,9 @@ final class DeliveryTracker {
      * The broker has discarded {@code seqNum} for its SendingTime, so no later answer confirms anything. Returns the MsgSeqNum from
      * which the messages must repeat, or 0 if they already do.
      *
-     * @param hasResend whether the connection has a resend, ahead of which the engine may have rejected a new message
+     * @param hasPassedResend whether it is a new message that the engine may have rejected ahead of a resend
      */
-    long onSendingTimeReject(long seqNum, boolean hasResend) {
+    long onSendingTimeReject(long seqNum, boolean hasPassedResend) {
         if (seqNum < repeatedEndSeqNum) {
             return 0;
         }
@@ -198,7 +198,7 @@ final class DeliveryTracker {
             return 0;
         }
         hasRejectedOutput = true;
-        if (hasResend && !hasAnsweredProbe) {
+        if (hasPassedResend && !hasAnsweredProbe) {
             tentativeRejectSeqNum = seqNum;
             return Math.min(seqNum, confirmedSeqNum + 1);
         }

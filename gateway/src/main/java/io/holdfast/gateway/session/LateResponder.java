@@ -122,7 +122,11 @@ final class LateResponder {
                 removeUnreportedHead(flow, orders);
             } else if (orders.pollLookup(request, queue.getHeadArrivalNs(), outbound)) {
                 return;
-            } else if (canRefuse(request, queue.getHeadRequestNumber() != 0) && !mayRejectBeLost(isConnected)) {
+            } else if (canRefuse(request, queue.getHeadRequestNumber() != 0)) {
+                if (mayRejectBeLost(isConnected)) {
+                    refuseWithFallback(flow, orders, outbound);
+                    continue;
+                }
                 if (request.requestType() == RequestType.REPLACE) {
                     holdRefusal(orders, outbound, isConnected);
                 } else if (request.requestType() == RequestType.NEW_ORDER) {
@@ -164,12 +168,32 @@ final class LateResponder {
         }
     }
 
-    /** A reject that no connection takes is lost if a reset elsewhere fences its record. A held request outlasts that reset. */
+    /** A reject that no connection takes is lost if a reset elsewhere fences its record. */
     private boolean mayRejectBeLost(boolean isConnected) {
         return !isConnected
                 && !Messages.isQuery(request.requestType())
                 && !client.isCommittingPromptly()
                 && client.getActiveVersion() >= ClusterVersion.V6;
+    }
+
+    /** Records the reject beside a held request, which the matchers answer only if a reset has fenced that record. */
+    private void refuseWithFallback(OrderFlow flow, ReportedOrders orders, OutboundSequence outbound) {
+        run.finishRun(outbound);
+        encodeLateReject(/* isTransmitted= */ false);
+        boolean isReplace = request.requestType() == RequestType.REPLACE;
+        boolean isInUse =
+                isReplace && !orders.trackRefusedReplace(request, doesRefusalUseUpClOrdId(), outbound.getNextSeqNum());
+        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(isReplace ? Reason.BUSINESS_REJECTED : Reason.EXPIRED);
+        int length = encodeHeldRequest(Messages.NO_NOTICE_ORDER_ID, isInUse, outbound);
+        if (isReplace) {
+            // It also links the ClOrdID to the order, so it must precede the record that settles its inbound number.
+            records.append(heldBytes, 0, length);
+        }
+        sendResponse(flow, outbound, rejects.getBuffer());
+        run.finishRun(outbound);
+        if (!isReplace) {
+            records.append(heldBytes, 0, length);
+        }
     }
 
     /** Outside an outage, the commit of earlier responses frees the lease, so a burst must not exhaust it. */

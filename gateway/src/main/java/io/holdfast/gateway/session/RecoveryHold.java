@@ -12,6 +12,9 @@ final class RecoveryHold {
     /** For a broker that never asks. With the wait behind a resend, it ends before a late response is due. */
     private static final long TIMEOUT_NS = 500_000_000L;
 
+    /** An engine would need 7 s for each of these before the last is too old. */
+    private static final int MAX_UNHELD_REPEAT_COUNT = 16;
+
     private final OutputQueue output;
     private final LogonGrant grant;
     private boolean isActive;
@@ -25,7 +28,15 @@ final class RecoveryHold {
         grant = logon.grant();
         awaitsResendRequest = grant.replySeqNum() > 1
                 && logon.request().nextExpectedSeqNum() == 0
-                && (grant.deliveryUncertain() || grant.firstUndeliveredSeqNum() < grant.replySeqNum());
+                && (grant.deliveryUncertain()
+                        || grant.firstUndeliveredSeqNum() < grant.replySeqNum()
+                        || hasManyRepeats(grant));
+    }
+
+    /** The Reject of a repeat that has passed the gap fill confirms nothing, so a slow engine would get them all again and again. */
+    private static boolean hasManyRepeats(LogonGrant grant) {
+        return grant.repeatedEndSeqNum() == grant.replySeqNum()
+                && grant.lastReportIndex() - grant.replyReportIndex() > MAX_UNHELD_REPEAT_COUNT;
     }
 
     /** Holds what is queued from now on, of which the first message has {@code nextSeqNum}. */

@@ -26,6 +26,7 @@ final class SessionOutput {
     private final Resender resender;
     private final ReportSubscription subscription;
     private final LogonReplyGate logonGate;
+    private long firstSeqNumAfterResend;
 
     SessionOutput(
             RecordStream records,
@@ -107,7 +108,17 @@ final class SessionOutput {
 
     /** Returns true if a resend was completed. */
     boolean continueResend() {
-        return resender.continueResend(records.getReleasedPosition());
+        boolean isCompleted = resender.continueResend(records.getReleasedPosition());
+        if (isCompleted) {
+            firstSeqNumAfterResend = outbound.getNextSeqNum() - queue.countUnwrittenMessages();
+        }
+        return isCompleted;
+    }
+
+    /** Tells whether the new message {@code seqNum} was written before the end of a resend. */
+    boolean hasPassedResend(long seqNum) {
+        return resender.hasResend()
+                && (seqNum < firstSeqNumAfterResend || !resender.isIdle() || resender.hasUnservedRequest());
     }
 
     void pauseReports() {
