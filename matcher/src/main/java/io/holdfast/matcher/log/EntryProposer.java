@@ -147,7 +147,7 @@ final class EntryProposer implements EngineProxy.Listener {
             entryCount++;
         }
         if (!commands.isEmpty() && engineEntry.isEmpty() && isVersionServed && !isEngineBehind() && isEntryDue(nowNs)) {
-            int length = measureEntry();
+            int length = measureEntry(throttle.limitEntryLength(maxEntryLength, nowNs));
             if (proposeEntry(commands.getBuffer(), commands.getHeadOffset(), length, nowNs)) {
                 releaseCommands(length);
                 pauseEndNs = nowNs + throttle.computePauseNs(length, nowNs);
@@ -185,13 +185,14 @@ final class EntryProposer implements EngineProxy.Listener {
                 && log.getCommitIndex() > log.getAppliedIndex();
     }
 
-    /** Returns the length of the first commands that fit in one entry. */
-    private int measureEntry() {
-        if (commands.getByteCount() <= maxEntryLength) {
+    /** Returns the length of the first commands that fit in {@code targetLength}, or of the first one if none does. */
+    private int measureEntry(int targetLength) {
+        int length = MessageQueue.PREFIX_LENGTH + commands.getLengthAt(commands.getHeadOffset());
+        int maxLength = Math.max(length, targetLength);
+        if (commands.getByteCount() <= maxLength) {
             return commands.getByteCount();
         }
-        int length = 0;
-        for (int nextLength = 0; nextLength <= maxEntryLength; ) {
+        for (int nextLength = length; nextLength <= maxLength; ) {
             length = nextLength;
             nextLength += MessageQueue.PREFIX_LENGTH + commands.getLengthAt(commands.getHeadOffset() + length);
         }

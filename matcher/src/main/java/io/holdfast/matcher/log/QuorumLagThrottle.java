@@ -85,6 +85,11 @@ final class QuorumLagThrottle {
         return Math.min(computeDelayNs(entryLength, nowNs), MAX_PAUSE_NS);
     }
 
+    /** Returns how much of {@code maxLength} an entry may have, so that the longest pause still gives the paced rate. */
+    int limitEntryLength(int maxLength, long nowNs) {
+        return nowNs < throttleEndNs ? (int) Math.min(maxLength, MAX_PAUSE_NS / nsPerByte) : maxLength;
+    }
+
     private void startInterval(long nowNs) {
         intervalStartNs = nowNs;
         intervalBytes = 0;

@@ -71,6 +71,38 @@ class EntryProposerTest {
     }
 
     @Test
+    void limitsTheLagOfFollowersThatApplyAFullEntrySlowerThanTheLongestPause() {
+        proposer.onRoleChanged(Role.LEADER);
+        log.quorumAppliedIndex = 0;
+        int addedBytes = 0;
+        int maxLagBytes = 0;
+        int appliedBytes = 0;
+        int creditBytes = 0;
+
+        // 20 full entries are offered in each second within a window of 2, and the followers apply 4.
+        for (int timeMs = 1; timeMs <= 20_000; timeMs++, nowNs += 1_000_000) {
+            if (timeMs % 5 == 0 && addedBytes - releasedBytes < 2 * MAX_ENTRY_LENGTH) {
+                addCommands(1);
+                addedBytes += ITEM_LENGTH;
+            }
+            proposer.proposeEntries(/* isVersionServed= */ true, activeVersion, nowNs);
+            log.commitIndex = log.entryLengths.size();
+            log.appliedIndex = log.commitIndex;
+            creditBytes = Math.min(creditBytes + 4, releasedBytes - appliedBytes);
+            while (log.quorumAppliedIndex < log.appliedIndex
+                    && log.entryLengths.get((int) log.quorumAppliedIndex) <= creditBytes) {
+                int length = log.entryLengths.get((int) log.quorumAppliedIndex++);
+                creditBytes -= length;
+                appliedBytes += length;
+            }
+            maxLagBytes = Math.max(maxLagBytes, releasedBytes - appliedBytes);
+        }
+
+        assertThat(maxLagBytes).isLessThan(12 * MAX_ENTRY_LENGTH);
+        assertThat(appliedBytes).isGreaterThan(70_000);
+    }
+
+    @Test
     void doesNotWaitForFollowersWhoseEnginesHang() {
         proposer.onRoleChanged(Role.LEADER);
         log.quorumAppliedIndex = 0;
