@@ -13,7 +13,7 @@ public interface VoterView {
 
     /**
      * Returns the latest time of this voter's monotonic clock at which the leader's index was at most {@link
-     * #getLeaderConfirmableIndex}: the maximum on the leader, and {@link LearnerLog#NEVER} if it is unknown.
+     * #getLeaderConfirmableIndex}: usually in the future on the leader, and {@link LearnerLog#NEVER} if it is unknown.
      */
     long getLeaderConfirmableAsOfNs();
 

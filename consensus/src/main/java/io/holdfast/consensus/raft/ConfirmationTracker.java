@@ -12,12 +12,14 @@ final class ConfirmationTracker implements VoterView {
     private final RecoveryGate gate;
     private final ClientWitnesses witnesses;
     private final Leader leader;
+    private final long[] replyDeadlinesNs;
 
     ConfirmationTracker(Replica replica, RecoveryGate gate, ClientWitnesses witnesses, Leader leader) {
         this.replica = replica;
         this.gate = gate;
         this.witnesses = witnesses;
         this.leader = leader;
+        replyDeadlinesNs = new long[replica.membership.memberCount()];
     }
 
     /** Adds what this replica can tell by itself to what a leader has told it. */
@@ -52,7 +54,19 @@ final class ConfirmationTracker implements VoterView {
 
     @Override
     public long getLeaderConfirmableAsOfNs() {
-        return replica.isLeading() ? Long.MAX_VALUE : replica.leaderConfirmableAsOfNs;
+        return replica.isLeading() ? computeLeadershipEndNs() : replica.leaderConfirmableAsOfNs;
+    }
+
+    /** Returns when a quorum's next Probe replies are overdue. A leader's own timeout omits its pauses, in which it may be replaced. */
+    private long computeLeadershipEndNs() {
+        RaftConfig.Timing timing = replica.config.timing();
+        long validityNs = timing.getProbeIntervalNs(/* isBusy= */ false) + timing.getContactTimeoutNs();
+        replyDeadlinesNs[replica.config.selfIndex()] = Long.MAX_VALUE;
+        for (Peer peer : replica.peers) {
+            long sentNs = peer.getEarliestSendTimeNs();
+            replyDeadlinesNs[peer.index] = sentNs == Long.MIN_VALUE ? sentNs : sentNs + validityNs;
+        }
+        return replica.membership.getQuorumValue(replyDeadlinesNs);
     }
 
     @Override

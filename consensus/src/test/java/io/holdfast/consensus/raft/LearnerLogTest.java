@@ -140,6 +140,25 @@ class LearnerLogTest {
         assertThat(learner.getAgeNs()).isBetween(400 * MS, 1200 * MS);
     }
 
+    @Test
+    void staysOutdatedWhenItsDeposedLeaderResumesFromAPause() {
+        startCluster(3);
+        SimulatedNode oldLeader = cluster.getNode(cluster.findLeader());
+        SimulatedNetwork network = cluster.simulator.getNetwork();
+        network.isolate(learner.node);
+        network.isolate(oldLeader);
+        network.heal(oldLeader, learner.node);
+        oldLeader.pause();
+        cluster.runFor(1500 * MS);
+
+        oldLeader.resume();
+
+        for (int step = 0; step < 100; step++) {
+            cluster.runFor(10 * MS);
+            assertThat(learner.getAgeNs()).isGreaterThan(1000 * MS);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, MS})
     void staysCurrentIfItReachesOnlyFollowers(long loadIntervalNs) {
