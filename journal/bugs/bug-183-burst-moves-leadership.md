@@ -11,7 +11,9 @@ the simulated leader handed over at 61%, to a follower at 58%. In a longer burst
 A hung engine has no utilization, and the followers of one that waits for a repair are idle, so both are still replaced.
 
 **Open:** Leaders still change when every matcher's network is saturated, which `OverloadScenarioTest` shows. Transfers before a snapshot are intended.
-Why an election can overtake a requested transfer was not traced. By reading, the voters' timeout of 10 ms and a vote's delay ends while the target still syncs its own vote.
+An election overtakes a requested transfer if the target stalls for over twice the failure timeout, as in the sync of its vote. The voters cannot tell that from a hung disk, and nothing commits
+while they wait, so this stays. The term of that transfer has no leader, as `history failovers` says, and `transfer-leader` asks again.
+`ElectionTest.electsAnotherMemberIfTheTargetOfATransferStoresItsVoteLate` shows it.
 
 **Test:** `StatusBurstScenarioTest.keepsTheLeaderThroughABurstAtAnIdleVenue`.
 

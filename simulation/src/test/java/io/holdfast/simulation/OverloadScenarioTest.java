@@ -168,6 +168,20 @@ class OverloadScenarioTest {
     }
 
     @Test
+    void replacesASaturatedLeaderWhoseEngineIsHalfAsFastAsTheOthers() {
+        List<Long> terms = new ArrayList<>();
+        run.runSteps(() -> {
+            terms.add(run.getTerm());
+            run.simulation.cluster.findLeader().orElseThrow().setApplyCost(2 * OverloadRun.REQUEST_NS);
+            run.offerLoad(0.7, SECOND_NS);
+            terms.add(run.getTerm());
+        });
+
+        KnownIssue.expectFailure(
+                "the term", () -> assertThat(terms.getLast()).as("the term").isGreaterThan(terms.getFirst()));
+    }
+
+    @Test
     void replacesALeaderWhoseEngineHangsDuringAnOverload() {
         run.runSteps(() -> {
             run.offerLoad(2, ONSET_NS);

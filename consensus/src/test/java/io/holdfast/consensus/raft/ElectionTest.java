@@ -264,6 +264,18 @@ class ElectionTest {
         assertLeader(follower, term + 1);
     }
 
+    /** The voters cannot tell this target from one whose disk hangs, and nothing commits while they wait. */
+    @Test
+    void electsAnotherMemberIfTheTargetOfATransferStoresItsVoteLate() {
+        cluster.getNode(follower).getDisk().setExtraLatencyNs(60 * MS);
+        cluster.getLog(leader).transferLeadership(follower);
+
+        cluster.runFor(50 * MS);
+
+        assertThat(cluster.findLeader()).isNotIn(follower, ReplicatedLog.NO_NODE);
+        assertLeader(cluster.findLeader(), term + 2);
+    }
+
     @Test
     void resumesWhenSuccessorIsDead() {
         cluster.getNode(follower).powerOff();
