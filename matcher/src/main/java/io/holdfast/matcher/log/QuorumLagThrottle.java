@@ -30,6 +30,7 @@ final class QuorumLagThrottle {
 
     private long lagBytes;
     private long quorumIndex;
+    private long progressNs;
     private long intervalStartNs;
     private long intervalBytes;
     private double nsPerByte;
@@ -69,11 +70,15 @@ final class QuorumLagThrottle {
         if (lagBytes <= minLagBytes || (hasProgress && nowNs < dueTimesNs.peekLong())) {
             throttleEndNs = Long.MIN_VALUE;
             startInterval(nowNs);
-        } else if (hasProgress && intervalBytes > 0 && nowNs - intervalStartNs >= MIN_RATE_INTERVAL_NS) {
+        } else if (hasProgress && (intervalBytes == 0 || nowNs - progressNs >= PROGRESS_TIMEOUT_NS)) {
+            // Neither a pause nor entries of an unknown length, such as an earlier leader's, show the quorum's rate.
+            startInterval(nowNs);
+        } else if (hasProgress && nowNs - intervalStartNs >= MIN_RATE_INTERVAL_NS) {
             nsPerByte = (double) (nowNs - intervalStartNs) / (RATE_FACTOR * (double) intervalBytes);
             throttleEndNs = nowNs + PROGRESS_TIMEOUT_NS;
             startInterval(nowNs);
         }
+        progressNs = hasProgress ? nowNs : progressNs;
     }
 
     /** Returns how long the paced log takes for {@code byteCount}, or 0 if the quorum keeps up. */

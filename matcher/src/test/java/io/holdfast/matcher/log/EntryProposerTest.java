@@ -113,6 +113,22 @@ class EntryProposerTest {
     }
 
     @Test
+    void doesNotTakeThePauseOfFastFollowersForTheirRate() {
+        proposer.onRoleChanged(Role.LEADER);
+        log.quorumAppliedIndex = 0;
+        proposeFlow(1000, 1_000_000);
+
+        // The followers now apply twice as many entries as arrive.
+        for (int statusCount = 0; statusCount < 10; statusCount++) {
+            log.quorumAppliedIndex += 100;
+            int entryCount = log.entryLengths.size();
+            proposeFlow(50, 1_000_000);
+
+            assertThat(log.entryLengths).hasSize(entryCount + 50);
+        }
+    }
+
+    @Test
     void compressesTheEntriesBehindABacklog() {
         proposer.onRoleChanged(Role.LEADER);
         addCommands(200);
