@@ -1354,6 +1354,8 @@
     <field name="dayNumber" id="1" type="int32"/>
     <field name="startTimeNs" id="2" type="int64"/>
     <field name="endTimeNs" id="3" type="int64"/>
+    <field name="firstEpochDay" id="4" type="int32"
+           description="The earliest date that a lost close of this day can have had"/>
   </sbe:message>
 
   <!-- The body of a closing SequenceRecord: which of the session's numbers the connection has written. -->

@@ -138,8 +138,8 @@ final class EngineState {
         this.failoverDelays = DelayRecords.openFailoverDelays(memory, store);
         this.commitDelays = DelayRecords.openCommitDelays(memory, store);
         this.commandResults = new CommandResults(memory);
-        this.lossMarker = new LossMarker(memory, closedDays, archivedSessions);
         this.dayCloser = new DayCloser(venue, version, this::closeDay);
+        this.lossMarker = new LossMarker(memory, closedDays, archivedSessions, dayCloser::getTradeEpochDay);
     }
 
     /** Completes the stages behind matching, and keeps the helpers out of the state memory until the next step. */

@@ -13,6 +13,8 @@ import io.holdfast.protocol.sbe.SessionStateDecoder;
 import io.holdfast.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -135,14 +137,23 @@ class DataLossRecoveryTest {
         assertThat(listMarkedDays(restored)).containsExactly(0);
     }
 
+    @Test
+    void marksTheDateOfTheLastKeptEntryAsTheFirstThatMayLackAClose() {
+        recordLoss(TimeUnit.DAYS.toNanos(3) + 1);
+
+        assertThat(streamLosses(fixture).map(ArchivedDataLossDecoder::firstEpochDay))
+                .containsExactly(3);
+    }
+
     private static List<Integer> listMarkedDays(EngineFixture source) {
+        return streamLosses(source).map(ArchivedDataLossDecoder::dayNumber).toList();
+    }
+
+    private static Stream<ArchivedDataLossDecoder> streamLosses(EngineFixture source) {
         return Messages.splitItems(new UnsafeBuffer(source.engine.getArchive().readSessions(0, Integer.MAX_VALUE)))
                 .stream()
                 .filter(item -> Messages.getTemplateId(item, 0) == ArchivedDataLossDecoder.TEMPLATE_ID)
-                .map(item -> new ArchivedDataLossDecoder()
-                        .wrapAndApplyHeader(item, 0, new MessageHeaderDecoder())
-                        .dayNumber())
-                .toList();
+                .map(item -> new ArchivedDataLossDecoder().wrapAndApplyHeader(item, 0, new MessageHeaderDecoder()));
     }
 
     @Test

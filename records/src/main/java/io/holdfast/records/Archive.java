@@ -29,6 +29,9 @@ public interface Archive {
     /** Fails a command, after its output, unless {@code date} is proven to have no other day than {@link #findDays} returned. */
     void requireWholeDate(LocalDate date);
 
+    /** Returns losses that include those of the day after {@code date}, which the files of {@code date} lack. */
+    List<DataLosses.Loss> listLaterLosses(LocalDate date);
+
     /** Fails a command, after its output, if {@link #readDay} has returned false. */
     static void requireComplete(boolean isComplete, LocalDate date) {
         if (!isComplete) {

@@ -57,7 +57,10 @@ final class ArchiveOptions {
 
     private DayCatalog fetchCatalog() {
         List<DayCatalog> result = new ArrayList<>();
-        useClient(client -> result.add(new ClusterArchive(client).fetchListing().toCurrentCatalog()));
+        useClient(client -> {
+            ClusterArchive archive = new ClusterArchive(client);
+            result.add(archive.fetchListing().toCurrentCatalog().withLosses(archive.fetchLosses()));
+        });
         return result.getFirst();
     }
 }

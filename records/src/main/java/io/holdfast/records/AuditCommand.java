@@ -97,8 +97,8 @@ public final class AuditCommand implements Runnable {
             trailCheck.addDoubt(OLD_VERSION_DOUBT);
         }
         sessions.getDataLosses()
-                .describeLosses(dayNumber -> closedDays.stream()
-                        .noneMatch(day -> day.dayNumber() == dayNumber && day.reclaimed() == Flag.TRUE))
+                .describeLosses(loss -> closedDays.stream()
+                        .noneMatch(day -> day.dayNumber() == loss.dayNumber() && day.reclaimed() == Flag.TRUE))
                 .ifPresent(trailCheck::addDoubt);
         History history = consumer -> amender.readMessages(source.openHistory(sessionId)::readMessages, consumer);
         printMessages(history, createSelector(history, () -> CloseTimes.listTimesNs(closedDays)));
@@ -121,7 +121,15 @@ public final class AuditCommand implements Runnable {
         if (readers.stream().anyMatch(reader -> reader.getOldRecords().mayLackMessages())) {
             trailCheck.addDoubt(OLD_VERSION_DOUBT);
         }
-        sessions.getDataLosses().describeLosses(DataLosses.selectDays(days)).ifPresent(trailCheck::addDoubt);
+        try {
+            sessions.getDataLosses().addLosses(archive.listLaterLosses(archivedDate));
+        } catch (CommandException e) {
+            // The date's own messages are still printed.
+            trailCheck.addDoubt(String.valueOf(e.getMessage()));
+        }
+        sessions.getDataLosses()
+                .describeLosses(DataLosses.selectDate(archive.getCatalog(), archivedDate))
+                .ifPresent(trailCheck::addDoubt);
         printMessages(joinHistories(histories), createDateSelector(archive, histories));
         Archive.requireComplete(histories.stream().allMatch(ArchivedHistory::isComplete), archivedDate);
         readers.forEach(DateReader::requireAllExpiries);

@@ -2,6 +2,7 @@ package io.holdfast.records;
 
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
+import io.holdfast.control.operator.AuditSource;
 import io.holdfast.control.operator.ClusterStatus;
 import io.holdfast.control.operator.NodeStatus;
 import io.holdfast.control.operator.OperatorClient;
@@ -104,8 +105,8 @@ public final class ClusterArchive implements Archive {
      * @param hasLeader whether a leader, which knows every close so far, was among them
      */
     public record Listing(List<Day> days, LocalDate openDate, CloseTimes closeTimes, boolean hasLeader) {
-        /** Returns a catalog that stays true, and so may be stored. */
-        public DayCatalog toCatalog() {
+        /** Returns a catalog that stays true. It lacks the losses. */
+        DayCatalog toCatalog() {
             return new DayCatalog(days.stream().map(Day::file).toList(), openDate, closeTimes);
         }
 
@@ -237,6 +238,35 @@ public final class ClusterArchive implements Archive {
     @Override
     public DayCatalog getCatalog() {
         return lastListing.toCatalog();
+    }
+
+    /** Returns {@link #getCatalog} with the losses, so that it may be stored. */
+    public DayCatalog fetchCatalog() {
+        return getCatalog().withLosses(fetchLosses());
+    }
+
+    @Override
+    public List<DataLosses.Loss> listLaterLosses(LocalDate date) {
+        return fetchLosses();
+    }
+
+    /** Merges the losses that the matchers of the last listing know, because a follower may be behind. */
+    List<DataLosses.Loss> fetchLosses() {
+        SessionIdentities sessions = new SessionIdentities();
+        List<String> failures = new ArrayList<>();
+        for (NodeId matcher : matchers) {
+            try {
+                AuditSource.listArchivedSessions(client, matcher).forEach(sessions::addArchivedSession);
+            } catch (CommandException e) {
+                failures.add(e.getMessage());
+            }
+        }
+        if (failures.size() == matchers.size()) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "cannot list the cluster's data losses: " + String.join("; ", failures));
+        }
+        return sessions.getDataLosses().listLosses();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.holdfast.control.CommandException;
 import io.holdfast.engine.archive.ArchiveFile;
@@ -35,13 +36,19 @@ import java.util.stream.Stream;
  *
  * @param days in the order of their numbers
  * @param openDate the earliest date of a close after the last of {@code days}
+ * @param losses those of the open day too, which no file has
  */
-public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes closeTimes) {
+public record DayCatalog(
+        List<ArchiveFile> days, LocalDate openDate, CloseTimes closeTimes, List<DataLosses.Loss> losses) {
     /** Beside the archive files that a command has copied. */
     public static final String FILE_NAME = "days.json";
 
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes closeTimes) {
+        this(days, openDate, closeTimes, List.of());
+    }
 
     /** Returns an empty catalog if {@code directory} has none. */
     static DayCatalog readFile(Path directory) {
@@ -67,8 +74,16 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes 
                     closeTimesNs.put(file.day(), closeTimeNs.asLong());
                 }
             }
+            List<DataLosses.Loss> losses = new ArrayList<>();
+            for (JsonNode loss : fields.path("data_losses")) {
+                losses.add(new DataLosses.Loss(
+                        loss.required("day_number").asInt(),
+                        loss.required("start_time_ns").asLong(),
+                        loss.required("end_time_ns").asLong(),
+                        loss.required("first_epoch_day").asInt()));
+            }
             return new DayCatalog(
-                    days, LocalDate.parse(fields.path("open_date").asText()), new CloseTimes(closeTimesNs));
+                    days, LocalDate.parse(fields.path("open_date").asText()), new CloseTimes(closeTimesNs), losses);
         } catch (IOException | DateTimeParseException e) {
             throw new CommandException("cannot read " + path + ": " + e.getMessage());
         }
@@ -82,6 +97,13 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes 
         ObjectNode closeTimesByName = fields.putObject("close_times_ns");
         days.forEach(file ->
                 closeTimesByName.put(file.getName(), closeTimes.timesNsByDay().get(file.day())));
+        ArrayNode lossNodes = fields.putArray("data_losses");
+        losses.forEach(loss -> lossNodes
+                .addObject()
+                .put("day_number", loss.dayNumber())
+                .put("start_time_ns", loss.startTimeNs())
+                .put("end_time_ns", loss.endTimeNs())
+                .put("first_epoch_day", loss.firstEpochDay()));
         try (DiskFile file = disk.openFile(path + ".tmp")) {
             file.truncate(0);
             file.write(ByteBuffer.wrap(fields.toPrettyString().getBytes(UTF_8)), 0);
@@ -103,7 +125,22 @@ public record DayCatalog(List<ArchiveFile> days, LocalDate openDate, CloseTimes 
                         .sorted(Comparator.comparing(ArchiveFile::day))
                         .toList(),
                 openDate,
-                closeTimes);
+                closeTimes,
+                losses);
+    }
+
+    DayCatalog withLosses(List<DataLosses.Loss> newLosses) {
+        return new DayCatalog(days, openDate, closeTimes, newLosses);
+    }
+
+    /** Returns the number of the first day after {@code date}, which {@link #selectDays} has accepted. That day may be open. */
+    int getNextDayNumber(LocalDate date) {
+        return days.stream()
+                        .filter(file -> !file.date().isAfter(date))
+                        .mapToInt(file -> file.day().dayNumber())
+                        .max()
+                        .orElseThrow()
+                + 1;
     }
 
     Optional<ArchiveFile> findDay(int dayNumber) {

@@ -26,14 +26,17 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Archive files in a directory of this machine, which may be read-only. */
 public final class DirectoryArchive implements Archive {
     private final Path directory;
     private final List<ArchiveFile> files;
+    private final DayCatalog storedCatalog;
     private final DayCatalog catalog;
     private final BlockFinder finder = new BlockFinder();
     private final Supplier<DayCatalog> clusterCatalog;
+    private @Nullable DayCatalog fetchedCatalog;
 
     /** {@code clusterCatalog} is called only for a date whose completeness the directory cannot prove. */
     DirectoryArchive(Path directory, Supplier<DayCatalog> clusterCatalog) {
@@ -43,7 +46,8 @@ public final class DirectoryArchive implements Archive {
             throw new IllegalArgumentException("--archive " + directory + " is not a directory");
         }
         files = listFiles(directory);
-        catalog = DayCatalog.readFile(directory).withFiles(files);
+        storedCatalog = DayCatalog.readFile(directory);
+        catalog = storedCatalog.withFiles(files);
     }
 
     @Override
@@ -66,12 +70,7 @@ public final class DirectoryArchive implements Archive {
         if (catalog.coversDate(date)) {
             return;
         }
-        DayCatalog current;
-        try {
-            current = clusterCatalog.get();
-        } catch (RuntimeException e) {
-            throw createProofFailure(date, String.valueOf(e.getMessage()));
-        }
+        DayCatalog current = fetchClusterCatalog(date);
         if (!findDays(date).stream().map(ArchiveFile::day).allMatch(current::hasDay)) {
             throw createProofFailure(date, "it has another history");
         }
@@ -79,6 +78,32 @@ public final class DirectoryArchive implements Archive {
         if (!current.coversDate(date)) {
             throw createProofFailure(date, "it has no leader");
         }
+    }
+
+    /** Takes them from the source that proves that {@code date} has ended: the cluster, a later file, or the stored catalog. */
+    @Override
+    public List<DataLosses.Loss> listLaterLosses(LocalDate date) {
+        if (!catalog.coversDate(date)) {
+            return fetchClusterCatalog(date).losses();
+        }
+        SessionIdentities sessions = new SessionIdentities();
+        sessions.getDataLosses().addLosses(catalog.losses());
+        listFilesAfter(catalog.getNextDayNumber(date) - 1).stream()
+                .findFirst()
+                .filter(file -> !storedCatalog.hasDay(file.day()))
+                .ifPresent(file -> readSessions(file, sessions));
+        return sessions.getDataLosses().listLosses();
+    }
+
+    private DayCatalog fetchClusterCatalog(LocalDate date) {
+        if (fetchedCatalog == null) {
+            try {
+                fetchedCatalog = clusterCatalog.get();
+            } catch (RuntimeException e) {
+                throw createProofFailure(date, String.valueOf(e.getMessage()));
+            }
+        }
+        return fetchedCatalog;
     }
 
     @Override

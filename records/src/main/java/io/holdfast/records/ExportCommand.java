@@ -77,7 +77,7 @@ public final class ExportCommand implements Runnable {
         source.findWarning().ifPresent(warning -> {
             throw new CommandException(CommandException.UNAVAILABLE, warning);
         });
-        sessions.getDataLosses().requireNoLoss(dayNumber -> dayNumber == trades.getDayNumber());
+        sessions.getDataLosses().requireNoLoss(loss -> loss.dayNumber() == trades.getDayNumber());
     }
 
     private void exportDate(LocalDate date) {
@@ -91,26 +91,9 @@ public final class ExportCommand implements Runnable {
                 writer.finishOutput();
             }
             archive.requireWholeDate(date);
-            if (files.isEmpty()) {
-                requireNoLossOfNextDay(archive, date);
-            }
-            sessions.getDataLosses().requireNoLoss(DataLosses.selectDays(files));
+            sessions.getDataLosses().addLosses(archive.listLaterLosses(date));
+            sessions.getDataLosses().requireNoLoss(DataLosses.selectDate(archive.getCatalog(), date));
         });
-    }
-
-    /** A loss can include every close of {@code date}. The day that then spans it is marked in its own file, or in that of a missed close. */
-    private static void requireNoLossOfNextDay(Archive archive, LocalDate date) {
-        int nextDayNumber = archive.getCatalog().days().stream()
-                .filter(file -> file.date().isAfter(date))
-                .findFirst()
-                .orElseThrow()
-                .day()
-                .dayNumber();
-        SessionIdentities sessions = new SessionIdentities();
-        archive.listFilesAfter(nextDayNumber - 2).stream()
-                .limit(2)
-                .forEach(file -> archive.readSessions(file, sessions));
-        sessions.getDataLosses().requireNoLoss(dayNumber -> dayNumber == nextDayNumber);
     }
 
     private boolean exportDays(

@@ -39,6 +39,7 @@ class AuditCommandTest {
 
     private final List<Item> items = new ArrayList<>();
     private CloseTimes closeTimes = CloseTimes.UNKNOWN;
+    private List<DataLosses.Loss> laterLosses = List.of();
     private int firstDayNumber;
     private boolean isDropCopy;
     private long definitionTimeNs = 1;
@@ -152,6 +153,17 @@ class AuditCommandTest {
         assertThatThrownBy(() -> listMsgTypes(0, "--order-id=1")).hasMessageContaining("before cluster version 4");
     }
 
+    @Test
+    void namesLossOfTheNextDayOnlyIfItMayIncludeACloseOnTheDate() {
+        laterLosses = List.of(new DataLosses.Loss(/* dayNumber= */ 1, 5, 6, /* firstEpochDay= */ 1));
+        assertThat(listMsgTypes(0, "--order-id=1")).containsExactly("8", "8");
+
+        laterLosses = List.of(new DataLosses.Loss(/* dayNumber= */ 1, 5, 6, /* firstEpochDay= */ 0));
+        for (String option : List.of("--order-id=1", "--cl-ord-id=LOST")) {
+            assertThatThrownBy(() -> listMsgTypes(0, option)).hasMessageContaining("the cluster has lost");
+        }
+    }
+
     private List<String> listMsgTypes(int dayNumber, String option) {
         AuditCommand command = CommandLine.populateCommand(new AuditCommand(), "S1", option);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -248,6 +260,11 @@ class AuditCommandTest {
         @Override
         public DayCatalog getCatalog() {
             return new DayCatalog(listFilesAfter(-1), LocalDate.MAX, closeTimes);
+        }
+
+        @Override
+        public List<DataLosses.Loss> listLaterLosses(LocalDate date) {
+            return laterLosses;
         }
 
         @Override

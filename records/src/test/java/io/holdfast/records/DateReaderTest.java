@@ -175,6 +175,11 @@ class DateReaderTest {
         }
 
         @Override
+        public List<DataLosses.Loss> listLaterLosses(LocalDate date) {
+            return List.of();
+        }
+
+        @Override
         public void requireWholeDate(LocalDate date) {
             throw new UnsupportedOperationException();
         }

@@ -176,6 +176,22 @@ class DirectoryArchiveTest {
                 .isEqualTo(closeTimes);
     }
 
+    @Test
+    void takesLossOfTheOpenDayFromTheCatalogThatCoversTheDate() throws IOException {
+        List<DataLosses.Loss> losses = List.of(new DataLosses.Loss(2, 5, 6, (int) DATE.toEpochDay()));
+        DayCatalog current =
+                new DayCatalog(List.of(PREVIOUS_DAY, FIRST_DAY), DATE.plusDays(1), CloseTimes.UNKNOWN, losses);
+        createFiles(FIRST_DAY);
+
+        storeCatalog(DATE, PREVIOUS_DAY, FIRST_DAY);
+        assertThat(new DirectoryArchive(directory, () -> current).listLaterLosses(DATE))
+                .isEqualTo(losses);
+
+        new MoveTarget(directory).storeDays((_, _) -> {}, List.of(), current);
+        assertThat(new DirectoryArchive(directory, DirectoryArchiveTest::failToConnect).listLaterLosses(DATE))
+                .isEqualTo(losses);
+    }
+
     private List<ArchiveFile> readDate(Supplier<DayCatalog> clusterCatalog) {
         Archive archive = new DirectoryArchive(directory, clusterCatalog);
         List<ArchiveFile> files = archive.findDays(DATE);

@@ -83,7 +83,7 @@ public final class ArchiveCommand {
                             (day, consumer) -> archive.readSurvivingBlocks(
                                     day, membership, /* isClusterLost= */ false, consumer, this::acceptLoss),
                             files,
-                            archive.getLastListing().toCatalog());
+                            archive.fetchCatalog());
             if (!movedDays.isEmpty()) {
                 DirectBuffer command = Requests.encodeRemoveArchivedDays(
                         movedDays.getLast().file().day().dayNumber() + 1);

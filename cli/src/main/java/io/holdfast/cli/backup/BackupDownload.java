@@ -105,7 +105,7 @@ final class BackupDownload {
                 ArchiveFile::getPath,
                 this::limitRate);
         List<String> archivePaths = files.stream().map(ArchiveFile::getPath).toList();
-        archive.getLastListing().toCatalog().writeFile(disk, BackupDirectory.CATALOG_PATH);
+        archive.fetchCatalog().writeFile(disk, BackupDirectory.CATALOG_PATH);
         for (String path : Stream.concat(archivePaths.stream(), Stream.of(BackupDirectory.CATALOG_PATH))
                 .toList()) {
             checksumsByPath.put(path, BackupDirectory.computeChecksum(directory.resolve(path)));

@@ -3,6 +3,7 @@ package io.holdfast.control.operator;
 import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.engine.session.TrailAmendments;
+import io.holdfast.platform.NodeId;
 import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
@@ -68,11 +69,15 @@ public final class AuditSource {
 
     /** Returns every ArchivedSession. */
     public List<? extends DirectBuffer> listArchivedSessions() {
+        return listArchivedSessions(client, matcher.node());
+    }
+
+    public static List<? extends DirectBuffer> listArchivedSessions(OperatorClient client, NodeId node) {
         ExpandableArrayBuffer items = new ExpandableArrayBuffer();
         int length = 0;
         DirectBuffer page;
         do {
-            page = client.readBytes(matcher.node(), Requests.createReadArchivedSessions(length));
+            page = client.readBytes(node, Requests.createReadArchivedSessions(length));
             items.putBytes(length, page, 0, page.capacity());
             length += page.capacity();
         } while (page.capacity() > 0);

@@ -72,12 +72,13 @@ public final class ArchivedSessions {
         appendItem(itemLength);
     }
 
-    void addDataLoss(int dayNumber, long startTimeNs, long endTimeNs) {
+    void addDataLoss(int dayNumber, long startTimeNs, long endTimeNs, int firstEpochDay) {
         appendItem(new ArchivedDataLossEncoder()
                 .wrapAndApplyHeader(item, Messages.LENGTH_PREFIX_SIZE, new MessageHeaderEncoder())
                 .dayNumber(dayNumber)
                 .startTimeNs(startTimeNs)
                 .endTimeNs(endTimeNs)
+                .firstEpochDay(firstEpochDay)
                 .limit());
     }
 

@@ -4,6 +4,7 @@ import io.holdfast.engine.memory.LongTable;
 import io.holdfast.engine.memory.StateMemory;
 import io.holdfast.engine.version.ActiveVersion;
 import io.holdfast.protocol.ClusterVersion;
+import java.util.function.LongToIntFunction;
 
 /** From cluster version 6, adds an ArchivedDataLoss for each day that overlaps the interval of the latest forced recovery. */
 public final class LossMarker {
@@ -15,12 +16,16 @@ public final class LossMarker {
     private final LongTable interval;
     private final ClosedDays days;
     private final ArchivedSessions sessions;
+    private final LongToIntFunction toTradeEpochDay;
 
-    public LossMarker(StateMemory memory, ClosedDays days, ArchivedSessions sessions) {
+    /** {@code toTradeEpochDay} returns the date that a close of the open day at a given time would have. */
+    public LossMarker(
+            StateMemory memory, ClosedDays days, ArchivedSessions sessions, LongToIntFunction toTradeEpochDay) {
         this.version = new ActiveVersion(memory);
         this.interval = new LongTable(memory, "archive.data-loss", COLUMN_COUNT);
         this.days = days;
         this.sessions = sessions;
+        this.toTradeEpochDay = toTradeEpochDay;
     }
 
     /** The file of a sealed day cannot change any more. */
@@ -32,7 +37,7 @@ public final class LossMarker {
         interval.setValue(0, END_TIME_NS, endTimeNs);
         for (int dayNumber = days.getSealedCount(); dayNumber <= days.getClosedCount(); dayNumber++) {
             if (dayNumber == days.getClosedCount() || days.getCloseTimeNs(dayNumber) > startTimeNs) {
-                sessions.addDataLoss(dayNumber, startTimeNs, endTimeNs);
+                markDay(dayNumber);
             }
         }
     }
@@ -40,8 +45,13 @@ public final class LossMarker {
     /** A close that was missed during the loss starts another day that overlaps it. */
     public void onDayClosed(long closeTimeNs) {
         if (closeTimeNs < interval.getValue(0, END_TIME_NS)) {
-            sessions.addDataLoss(
-                    days.getClosedCount(), interval.getValue(0, START_TIME_NS), interval.getValue(0, END_TIME_NS));
+            markDay(days.getClosedCount());
         }
+    }
+
+    private void markDay(int dayNumber) {
+        long startTimeNs = interval.getValue(0, START_TIME_NS);
+        sessions.addDataLoss(
+                dayNumber, startTimeNs, interval.getValue(0, END_TIME_NS), toTradeEpochDay.applyAsInt(startTimeNs));
     }
 }

@@ -20,7 +20,6 @@ import io.holdfast.systemtests.fixture.ReceivedMessage;
 import io.holdfast.systemtests.fixture.TestCluster;
 import io.holdfast.systemtests.fixture.TestSession;
 import io.holdfast.testbed.ActiveLoad;
-import io.holdfast.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -96,14 +95,9 @@ class BackupTest {
                 .get(0)
                 .get("date")
                 .asText();
-        CommandRun earlierDaysExport = runCommand(cluster, "export", "orders", "--date", date);
-        assertThat(earlierDaysExport.assertExitCode(0)).contains("\"CANCELLED\"");
         // The loss may have included another close of this date.
-        KnownIssue.expectFailure(
-                "the exit code of the date's export",
-                () -> assertThat(earlierDaysExport.exitCode())
-                        .as("the exit code of the date's export")
-                        .isEqualTo(CommandException.FAILED));
+        assertThat(runCommand(cluster, "export", "orders", "--date", date).assertExitCode(CommandException.FAILED))
+                .contains("\"CANCELLED\"", "the cluster has lost what happened from");
         runCommand(cluster, "export", "trades").assertExitCode(CommandException.FAILED);
         runCommand(cluster, "close-day").assertExitCode(0);
         runCommand(cluster, "export", "trades").assertExitCode(0);
