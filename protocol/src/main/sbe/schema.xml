@@ -1538,6 +1538,11 @@
     <field name="commandId" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Asks any node for a ResultPage whose bytes are the encoded VenueSettings with which it has started. -->
+  <sbe:message name="QuerySettings" id="167" sinceVersion="6">
+    <field name="commandId" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- The keys that a node uses now. -->
   <sbe:message name="LoadedCredentials" id="165" sinceVersion="3">
     <field name="fingerprint" id="1" type="int64" description="Of the rows of credentials.csv"/>

@@ -1,5 +1,6 @@
 package io.holdfast.admin;
 
+import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import io.holdfast.platform.link.Credential;
 import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.Link;
@@ -16,18 +17,21 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers ListHistory and QueryCredentials. */
+/** Answers ListHistory, QueryCredentials and QuerySettings. */
 final class NodeQueries {
     private static final int MAX_PAGE_BYTES = 60 * 1024;
     private static final MessageLayout HISTORY_LAYOUT = new MessageLayout(ListHistoryDecoder.class);
     private static final MessageLayout CREDENTIALS_LAYOUT = new MessageLayout(QueryCredentialsDecoder.class);
+    private static final MessageLayout SETTINGS_LAYOUT = new MessageLayout(QuerySettingsDecoder.class);
 
     private final History history;
     private final Supplier<Keyring> keyring;
+    private final byte[] encodedSettings;
 
-    NodeQueries(History history, Supplier<Keyring> keyring) {
+    NodeQueries(History history, Supplier<Keyring> keyring, byte[] encodedSettings) {
         this.history = history;
         this.keyring = keyring;
+this.encodedSettings = encodedSettings;
     }
 
     /** Returns false for any other message, and for a malformed one. */
@@ -40,6 +44,8 @@ final class NodeQueries {
                     new QueryCredentialsDecoder()
                             .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
                             .commandId());
+        } else if (hasLayout(SETTINGS_LAYOUT, buffer, offset, length)) {
+OperatorReplies.sendBytes(link, new QuerySettingsDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()).commandId(), encodedSettings);
         } else {
             return false;
         }

@@ -1,5 +1,6 @@
 package io.holdfast.admin;
 
+import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.RefusalLog;
@@ -65,6 +66,7 @@ public final class OperatorGuard implements LinkHandler {
             ListRefusedLogonsDecoder.TEMPLATE_ID,
             QueryGenerationsDecoder.TEMPLATE_ID,
             QueryQuarantineDecoder.TEMPLATE_ID,
+QuerySettingsDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
 
     /** The first is recorded when it is applied, and the second only prepares another command. */
@@ -83,14 +85,14 @@ public final class OperatorGuard implements LinkHandler {
             NodeId nodeId,
             Clock clock,
             History history,
-            Supplier<Keyring> keyring,
+            Supplier<Keyring> keyring, byte[] encodedSettings,
             IntSupplier activeVersion,
             LinkHandler service) {
         this.nodeId = nodeId;
         this.clock = clock;
         this.activeVersion = activeVersion;
         this.service = service;
-        queries = new NodeQueries(history, keyring);
+        queries = new NodeQueries(history, keyring, encodedSettings);
         recorder = new CommandRecorder(history);
         refusalLog = new RefusalLog(clock);
     }

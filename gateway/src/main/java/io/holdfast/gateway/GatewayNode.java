@@ -1,5 +1,6 @@
 package io.holdfast.gateway;
 
+import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
@@ -202,7 +203,8 @@ public final class GatewayNode implements Agent {
                                 environment.getClock(),
                                 history,
                                 credentials.keyring(),
-                                client::getActiveVersion,
+                                VenueSettings.fromConfig(config).encodeBytes(),
+client::getActiveVersion,
                                 new GenerationRequests(environment, binding, operators))));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
             if (peer.index() != index) {

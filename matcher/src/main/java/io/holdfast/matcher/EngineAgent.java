@@ -1,5 +1,6 @@
 package io.holdfast.matcher;
 
+import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.CommandRecorder;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
@@ -257,7 +258,8 @@ final class EngineAgent implements Agent {
                         environment.getClock(),
                         history,
                         connections.keyring(),
-                        engine::getActiveVersion,
+                        VenueSettings.fromConfig(config).encodeBytes(),
+engine::getActiveVersion,
                         new GenerationRequests(
                                 environment, connections.binding(), new QuarantineRequests(quarantine, operators))));
     }

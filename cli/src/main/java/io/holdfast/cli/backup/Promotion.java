@@ -1,5 +1,8 @@
 package io.holdfast.cli.backup;
 
+import org.agrona.DirectBuffer;
+import io.holdfast.protocol.ClusterVersion;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
@@ -151,6 +154,29 @@ final class Promotion {
                 throw createNotEmptyError(matcher);
             }
         }
+    }
+
+    /** The hosts of the running nodes have their own copies of cluster.toml. {@code advice} ends the error's text. */
+    void requireVenueSettings(ClusterConfig venue, String advice) {
+        VenueSettings expected = VenueSettings.fromConfig(venue);
+        List<String> differences = client.getStatus(OperatorClient.STATUS_TIMEOUT).nodes().stream()
+                // Neither an unreachable node nor one of release 0.4.0 answers the query.
+                .filter(status -> status.maxVersion() >= ClusterVersion.V6)
+                .flatMap(status -> querySettings(status.node()).listDifferences(expected).stream()
+                        .map(difference -> "on " + status.node() + ", " + difference))
+                .toList();
+        if (!differences.isEmpty()) {
+            throw new CommandException(
+                    "a spare node runs with other settings than the venue: " + String.join("; ", differences)
+                            + ". Copy " + standby.path() + " to its host, " + advice);
+        }
+    }
+
+    private VenueSettings querySettings(NodeId node) {
+        DirectBuffer reply = client.readBytes(node, Requests.createQuerySettings());
+        byte[] bytes = new byte[reply.capacity()];
+        reply.getBytes(0, bytes);
+        return VenueSettings.decodeBytes(bytes);
     }
 
     /** A matcher that started during a drill would keep the drill's state. */

@@ -187,6 +187,7 @@ public final class StandbyCommands {
                         }
                         promotion.startMatchers();
                         promotion.requireEmptyMatchers();
+promotion.requireVenueSettings(venue.config(), "and repeat the command");
                         promotion.writeLastReports(lastReportsPath);
                     };
                     if (isDrill) {
@@ -254,6 +255,7 @@ public final class StandbyCommands {
         /** Changes no replicated state, so it can be repeated after brokers have logged on. */
         private void finishPromotion(Promotion promotion, Path directory, ClusterConfig venue) {
             promotion.startGateways(venue);
+promotion.requireVenueSettings(venue, "restart it, and repeat the command. The standby is promoted, and its gateways accept Logons");
             String note = promotion.queryNote();
             int sessionCount = promotion.countSessions();
             Path unfinishedPath = directory.resolve(UNFINISHED_FILE);

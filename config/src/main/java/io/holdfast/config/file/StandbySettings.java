@@ -1,5 +1,6 @@
 package io.holdfast.config.file;
 
+import io.holdfast.config.VenueSettings;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
 import io.holdfast.config.GatewaySettings;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Compares the settings that brokers can observe. Those that fit a cluster to its hosts and sites may differ on a standby. */
+/** Compares a standby's configuration files with the venue's settings. */
 public final class StandbySettings {
     private StandbySettings() {}
 
@@ -21,13 +22,7 @@ public final class StandbySettings {
         if (standby.config().clusterId().equals(venue.clusterId())) {
             throw new ConfigException(standby.path(), "has the venue's cluster_id; expected one of its own");
         }
-        Map<String, Object> expectedValues = listValues(venue);
-        Map<String, Object> values = listValues(standby.config());
-        List<String> differences = expectedValues.keySet().stream()
-                .filter(name -> !Objects.equals(expectedValues.get(name), values.get(name)))
-                .map(name -> "%s is %s, expected %s"
-                        .formatted(name, values.getOrDefault(name, "absent"), expectedValues.get(name)))
-                .toList();
+List<String> differences = VenueSettings.fromConfig(standby.config()).listDifferences(VenueSettings.fromConfig(venue));
         if (!differences.isEmpty()) {
             throw new ConfigException(
                     standby.path(),
@@ -50,27 +45,5 @@ public final class StandbySettings {
                                 .formatted(gateway, gateway, standby.path()));
             }
         }
-    }
-
-    private static Map<String, Object> listValues(ClusterConfig config) {
-        MatcherSettings matcher = config.matcherSettings();
-        GatewaySettings gateway = config.gatewaySettings();
-        TradingDay day = matcher.tradingDay();
-        Map<String, Object> values = new LinkedHashMap<>();
-        values.put("the number of [[gateway]] tables", config.gateways().size());
-        values.put("[trading_day]", day == null ? "absent" : day.closeTime() + " " + day.timeZone());
-        values.put("sequence_lease", matcher.sequenceLease());
-        values.put("gateway_lost_timeout_ms", matcher.gatewayLostTimeout().toMillis());
-        values.put("report_retention_hours", matcher.storage().reportRetention().toHours());
-        values.put("logon_timeout_ms", gateway.logonTimeout().toMillis());
-        values.put("max_failed_logons_per_minute", gateway.maxFailedLogonsPerMinute());
-        values.put("sending_time_tolerance_ms", gateway.sendingTimeTolerance().toMillis());
-        values.put("slow_reader_timeout_ms", gateway.slowReaderTimeout().toMillis());
-        values.put("regulatory_tags", gateway.regulatoryTags().stream().sorted().toList());
-        values.put("[fix_tls]", config.fixTls() == null ? "absent" : "present");
-        if (config.linkTls() != null) {
-            values.put("[link_tls]", "present");
-        }
-        return values;
     }
 }

@@ -1,5 +1,6 @@
 package io.holdfast.control.operator;
 
+import io.holdfast.protocol.sbe.QuerySettingsEncoder;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.Generations;
 import io.holdfast.protocol.Messages;
@@ -418,6 +419,13 @@ public final class Requests {
 
     public static NodeRequest createQueryCredentials() {
         return commandId -> encodeMessage((buffer, header) -> new QueryCredentialsEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .commandId(commandId)
+                .limit());
+    }
+
+    public static NodeRequest createQuerySettings() {
+        return commandId -> encodeMessage((buffer, header) -> new QuerySettingsEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .commandId(commandId)
                 .limit());

@@ -1,5 +1,6 @@
 package io.holdfast.matcher.learner;
 
+import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.OperatorGuard;
@@ -154,7 +155,8 @@ public final class LearnerNode implements Agent {
                         environment.getClock(),
                         new History(environment),
                         credentials.keyring(),
-                        engine::getActiveVersion,
+                        VenueSettings.fromConfig(config).encodeBytes(),
+engine::getActiveVersion,
                         new GenerationRequests(environment, binding, new QuarantineRequests(quarantine, operators))));
         transport.listen(config.getLearner(id).getAdminBindAddress(), router);
         for (NodeId matcher : config.listNodes(NodeId.Kind.MATCHER)) {

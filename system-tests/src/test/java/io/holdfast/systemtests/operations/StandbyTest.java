@@ -236,6 +236,8 @@ class StandbyTest {
         Files.copy(standbyDirectory.resolve("last-reports.csv"), unfinishedFile);
         try (LocalCluster spare = new LocalCluster(standbyDirectory)) {
             spare.killNode(NodeId.ofGateway(0));
+            assertPromotionNamesOutdatedGateway(spare);
+            spare.killNode(NodeId.ofGateway(0));
             long seqNum = spare.getClient().listSessions().getFirst().nextOutboundSeqNum();
 
             promoteLearner("--accept-data-loss").assertExitCode(0);
@@ -247,6 +249,20 @@ class StandbyTest {
         }
         assertThat(unfinishedFile).doesNotExist();
         promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED);
+    }
+
+    private void assertPromotionNamesOutdatedGateway(LocalCluster spare) throws IOException {
+        Path configPath = spare.getClusterFile().path();
+        String text = Files.readString(configPath);
+        String outdatedText = text.replace("report_retention_hours = 0", "report_retention_hours = 1");
+        assertThat(outdatedText).isNotEqualTo(text);
+        Files.writeString(configPath, outdatedText);
+        spare.startNode(NodeId.ofGateway(0));
+        waitUntil("the gateway's start", () -> spare.getClient().queryNode(NodeId.ofGateway(0)).state() != null);
+        Files.writeString(configPath, text);
+
+        assertThat(promoteLearner("--accept-data-loss").assertExitCode(CommandException.FAILED))
+                .contains("on gateway-0, report_retention_hours is 1, expected 0");
     }
 
     private void assertTradesOnStandby(LocalCluster spare, TestSession session, ReceivedMessage lostReport) {
