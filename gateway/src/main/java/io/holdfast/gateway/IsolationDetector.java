@@ -114,7 +114,7 @@ final class IsolationDetector implements LinkHandler {
             cause = currentCause;
         }
         for (Link link : links.values()) {
-            if (link.getPeer().kind() == NodeId.Kind.GATEWAY && link.getPeerMaxVersion() >= ClusterVersion.V5) {
+            if (link.getPeer().kind() == NodeId.Kind.GATEWAY) {
                 link.offer(query, 0, HEADER_LENGTH);
             }
         }

@@ -118,28 +118,19 @@ public final class CanStopCommand extends AdminCommand {
 
     static Optional<String> checkMatchers(
             Membership membership, ClusterStatus status, NodeStatus leader, int stoppedSet) {
-        int currentSet = status.nodes().stream()
+        int servingSet = status.nodes().stream()
                 .filter(node -> node.isMatcher()
                         && node.isServing()
-                        && !node.hasInvalidCertificate()
-                        && isCurrent(node, leader))
+                        && !node.hasInvalidCertificate())
                 .mapToInt(node -> Membership.toSet(node.node().index()))
                 .sum();
-        int healthySet = currentSet & leader.healthyMatcherSet();
+        int healthySet = servingSet & leader.healthyMatcherSet();
         if (membership.isQuorum(healthySet & ~stoppedSet)) {
             return Optional.empty();
         }
         int unhealthySet = membership.getComplement(healthySet);
         return Optional.of("the other matchers would be no majority"
                 + (unhealthySet == 0 ? "" : " without " + Membership.formatSet(unhealthySet)));
-    }
-
-    /** A leader of release 0.3.0 counts followers that are seconds behind, so their own statuses must show that they are not. */
-    private static boolean isCurrent(NodeStatus matcher, NodeStatus leader) {
-        return leader.maxVersion() >= ClusterVersion.V5
-                || (matcher.term() == leader.term()
-                        && matcher.durableIndex() >= leader.commitIndex()
-                        && matcher.appliedIndex() >= leader.appliedIndex());
     }
 
     /** {@code sessionNames} are those that are logged on at {@code gateway}. An unreachable gateway may still serve them. {@code stoppedGateways} include it. */

@@ -31,20 +31,10 @@ final class MatcherFencing {
     private final Membership membership;
     private final List<NodeId> reachableNodes;
 
-    /** Throws if a reachable node of {@code status} runs a release without generations. */
     MatcherFencing(OperatorClient client, Membership membership, ClusterStatus status) {
         this.client = client;
         this.membership = membership;
         reachableNodes = status.listReachableNodes();
-        for (NodeId node : reachableNodes) {
-            if (status.getNode(node).maxVersion() < GenerationFence.FIRST_VERSION) {
-                throw new CommandException(
-                        CommandException.REFUSED,
-                        node + " supports only cluster version "
-                                + status.getNode(node).maxVersion()
-                                + ", which cannot fence a matcher; start it on this release first. Nothing was changed");
-            }
-        }
     }
 
     /** Returns the generation of {@code matcher} if it is reachable and is the latest replacement. */

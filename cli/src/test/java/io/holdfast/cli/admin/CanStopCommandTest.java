@@ -25,10 +25,11 @@ class CanStopCommandTest {
     private static final long COMMIT_INDEX = 200;
 
     @Test
-    void countsOnlyCurrentFollowersOfLeaderThatReportsLaggingOnesAsHealthy() {
-        assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, null, COMMIT_INDEX)))
-                .isEmpty();
-        assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, null, COMMIT_INDEX - 1)))
+    void countsOnlyFollowersThatTheLeaderReportsAsHealthy() {
+        NodeStatus follower = createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, null, HEALTHY_SET);
+
+        assertThat(checkFollower(follower, HEALTHY_SET)).isEmpty();
+        assertThat(checkFollower(follower, /* healthySet= */ 0b011))
                 .contains("the other matchers would be no majority without matcher-2");
     }
 
@@ -36,7 +37,7 @@ class CanStopCommandTest {
     void countsNoMatcherWithAnInvalidCertificate() {
         String note = "the link_tls certificate has expired";
 
-        assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, note, COMMIT_INDEX)))
+        assertThat(checkFollower(createStatus(NodeId.ofMatcher(2), NodeState.FOLLOWER, note, HEALTHY_SET), HEALTHY_SET))
                 .contains("the other matchers would be no majority without matcher-2");
     }
 
@@ -123,9 +124,9 @@ class CanStopCommandTest {
                 .isEmpty();
     }
 
-    private static Optional<String> checkFollower(NodeStatus follower) {
-        NodeStatus leader = createStatus(NodeId.ofMatcher(0), NodeState.LEADER, null, COMMIT_INDEX);
-        NodeStatus stopped = createStatus(NodeId.ofMatcher(1), NodeState.FOLLOWER, null, COMMIT_INDEX);
+    private static Optional<String> checkFollower(NodeStatus follower, int healthySet) {
+        NodeStatus leader = createStatus(NodeId.ofMatcher(0), NodeState.LEADER, null, healthySet);
+        NodeStatus stopped = createStatus(NodeId.ofMatcher(1), NodeState.FOLLOWER, null, HEALTHY_SET);
         return CanStopCommand.checkMatchers(
                 new Membership(3), new ClusterStatus(List.of(leader, stopped, follower)), leader, Membership.toSet(1));
     }
@@ -145,7 +146,7 @@ class CanStopCommandTest {
     }
 
     private static NodeStatus createStatus(
-            NodeId node, @Nullable NodeState state, @Nullable String note, long durableIndex) {
+            NodeId node, @Nullable NodeState state, @Nullable String note, int healthySet) {
         return new NodeStatus(
                 node,
                 state,
@@ -158,11 +159,11 @@ class CanStopCommandTest {
                 0,
                 0,
                 0,
-                HEALTHY_SET,
+                healthySet,
                 false,
-                ClusterVersion.V4,
-                ClusterVersion.V4,
-                durableIndex,
+                ClusterVersion.LATEST,
+                ClusterVersion.LATEST,
+COMMIT_INDEX,
                 0,
                 0,
                 0,

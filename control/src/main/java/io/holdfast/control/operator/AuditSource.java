@@ -92,11 +92,8 @@ public final class AuditSource {
         return streamItems(Requests::createListFailoverDelays);
     }
 
-    /** Returns none from a matcher of release 0.3.0, which has none. */
     public Stream<DirectBuffer> listCommitDelays() {
-        return matcher.maxVersion() < ClusterVersion.V5
-                ? Stream.empty()
-                : streamItems(Requests::createListCommitDelays);
+        return streamItems(Requests::createListCommitDelays);
     }
 
     public List<ClosedDayInfoDecoder> listClosedDays() {

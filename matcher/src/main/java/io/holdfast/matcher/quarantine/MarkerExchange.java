@@ -42,12 +42,10 @@ public final class MarkerExchange {
         return new LinkHandler() {
             @Override
             public void onLinkOpened(Link link) {
-                if (link.getPeerMaxVersion() >= ClusterVersion.V5) {
-                    links.add(link);
+links.add(link);
                     if (!markers.isEmpty()) {
                         sendReport(link, /* blockedIndex= */ 0);
                     }
-                }
                 handler.onLinkOpened(link);
             }
 
