@@ -16,7 +16,7 @@ two files that say how current the CSV files are.
 
 **Rejected:** Subscribers in the log, which would change how every venue manages them.
 
-**Not covered:** The comparison reads `standby/cluster.toml` on the promoting host. It cannot tell that an edit has not been copied to another spare host.
+**Fixed later:** [An edit that has not been copied to another spare host](bug-330-promotion-misses-settings-of-spare-node.md).
 
 **Test:** `StandbyFilesTest`, `SubscribersFileTest.theSubscribersOfAPromotionApplyUntilTheFileIsNewer` and `StandbyTest`.
 

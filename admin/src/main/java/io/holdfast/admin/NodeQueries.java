@@ -1,6 +1,5 @@
 package io.holdfast.admin;
 
-import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import io.holdfast.platform.link.Credential;
 import io.holdfast.platform.link.Keyring;
 import io.holdfast.platform.link.Link;
@@ -12,6 +11,7 @@ import io.holdfast.protocol.sbe.LoadedCredentialsEncoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderEncoder;
 import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
+import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -31,7 +31,7 @@ final class NodeQueries {
     NodeQueries(History history, Supplier<Keyring> keyring, byte[] encodedSettings) {
         this.history = history;
         this.keyring = keyring;
-this.encodedSettings = encodedSettings;
+        this.encodedSettings = encodedSettings;
     }
 
     /** Returns false for any other message, and for a malformed one. */
@@ -45,7 +45,12 @@ this.encodedSettings = encodedSettings;
                             .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
                             .commandId());
         } else if (hasLayout(SETTINGS_LAYOUT, buffer, offset, length)) {
-OperatorReplies.sendBytes(link, new QuerySettingsDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()).commandId(), encodedSettings);
+            OperatorReplies.sendBytes(
+                    link,
+                    new QuerySettingsDecoder()
+                            .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                            .commandId(),
+                    encodedSettings);
         } else {
             return false;
         }

@@ -1,6 +1,5 @@
 package io.holdfast.admin;
 
-import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import io.holdfast.platform.Clock;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.RefusalLog;
@@ -32,6 +31,7 @@ import io.holdfast.protocol.sbe.QueryCredentialsDecoder;
 import io.holdfast.protocol.sbe.QueryGenerationsDecoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.QueryQuarantineDecoder;
+import io.holdfast.protocol.sbe.QuerySettingsDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
@@ -66,7 +66,7 @@ public final class OperatorGuard implements LinkHandler {
             ListRefusedLogonsDecoder.TEMPLATE_ID,
             QueryGenerationsDecoder.TEMPLATE_ID,
             QueryQuarantineDecoder.TEMPLATE_ID,
-QuerySettingsDecoder.TEMPLATE_ID,
+            QuerySettingsDecoder.TEMPLATE_ID,
             QueryCredentialsDecoder.TEMPLATE_ID);
 
     /** The first is recorded when it is applied, and the second only prepares another command. */
@@ -85,7 +85,8 @@ QuerySettingsDecoder.TEMPLATE_ID,
             NodeId nodeId,
             Clock clock,
             History history,
-            Supplier<Keyring> keyring, byte[] encodedSettings,
+            Supplier<Keyring> keyring,
+            byte[] encodedSettings,
             IntSupplier activeVersion,
             LinkHandler service) {
         this.nodeId = nodeId;

@@ -58,6 +58,11 @@ class StoppedClusterTest {
     }
 
     @Test
+    void canStopExitsAsUnavailableIfNoNodeAnswers() {
+        runCommand("can-stop", "matcher-0", "--config", config).assertFailure(UNAVAILABLE, "matcher-0 is unreachable");
+    }
+
+    @Test
     void keepsNoOldKeyOfSortedCredentialsFile() throws IOException {
         runCommand("credentials", "add", "admin", "--config", config).assertSuccess();
         Path file = directory.resolve("credentials.csv");

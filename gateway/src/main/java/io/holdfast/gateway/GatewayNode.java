@@ -1,6 +1,5 @@
 package io.holdfast.gateway;
 
-import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.HistoryReplicator;
@@ -10,6 +9,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.config.GatewaySettings;
 import io.holdfast.config.TlsSettings;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.gateway.admission.HeapBudget;
 import io.holdfast.gateway.broker.InputScheduler;
 import io.holdfast.gateway.buffer.ByteBudget;
@@ -204,7 +204,7 @@ public final class GatewayNode implements Agent {
                                 history,
                                 credentials.keyring(),
                                 VenueSettings.fromConfig(config).encodeBytes(),
-client::getActiveVersion,
+                                client::getActiveVersion,
                                 new GenerationRequests(environment, binding, operators))));
         config.getGatewaySet().streamMembers().mapToObj(NodeId::ofGateway).forEach(peer -> {
             if (peer.index() != index) {

@@ -1,6 +1,5 @@
 package io.holdfast.matcher;
 
-import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.CommandRecorder;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
@@ -10,6 +9,7 @@ import io.holdfast.config.Certificates;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.GatewayBackups;
 import io.holdfast.config.Metrics;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.consensus.LeaderChange;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.StateMachine;
@@ -259,7 +259,7 @@ final class EngineAgent implements Agent {
                         history,
                         connections.keyring(),
                         VenueSettings.fromConfig(config).encodeBytes(),
-engine::getActiveVersion,
+                        engine::getActiveVersion,
                         new GenerationRequests(
                                 environment, connections.binding(), new QuarantineRequests(quarantine, operators))));
     }

@@ -1,6 +1,7 @@
 package io.holdfast.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.time.Month;
 import java.util.Collection;
 import java.util.List;
@@ -73,7 +75,10 @@ final class RowWriter {
         // Some locales also split cells at a semicolon, unless it is quoted.
         ObjectMapper mapper = format == Format.CSV
                 ? new CsvMapper().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
-                : JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+                : JsonMapper.builder()
+                        .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+                        .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
+                        .build();
         try {
             generator = mapper.disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
                     .createGenerator((OutputStream) stream)
@@ -124,7 +129,9 @@ final class RowWriter {
     private void writeCells(Collection<? extends @Nullable Object> cells) throws IOException {
         generator.writeStartArray();
         for (Object cell : cells) {
-            if (cell instanceof Number || cell instanceof ReportRows.Price) {
+            if (cell instanceof BigDecimal number) {
+                generator.writeNumber(number.toPlainString());
+            } else if (cell instanceof Number || cell instanceof ReportRows.Price) {
                 generator.writeNumber(cell.toString());
             } else if (cell instanceof ReportRows.Date) {
                 generator.writeString(cell.toString());

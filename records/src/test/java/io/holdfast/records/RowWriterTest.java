@@ -9,9 +9,11 @@ import io.holdfast.control.Output.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowWriterTest {
@@ -71,6 +73,12 @@ class RowWriterTest {
                 .isEqualTo("{\"text\":\"=a\\n\",\"price\":\"1.25\"}\n".repeat(2));
     }
 
+    @ParameterizedTest
+    @EnumSource(RowWriter.Format.class)
+    void writesSmallDecimalWithoutExponent(RowWriter.Format format) {
+        assertThat(writeRows(format, new BigDecimal("0.0000001"))).contains("0.0000001,");
+    }
+
     private static String readCsvCell(String text) throws IOException {
         List<String[]> rows = new CsvMapper()
                 .readerFor(String[].class)
@@ -82,10 +90,10 @@ class RowWriterTest {
         return rows.getLast()[0];
     }
 
-    private static String writeRows(RowWriter.Format format, String text) {
+    private static String writeRows(RowWriter.Format format, Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         RowWriter writer = new RowWriter(format, List.of("text", "price"), new PrintStream(bytes, false, UTF_8));
-        Row row = new Row().addValue("text", text).addValue("price", new ReportRows.Price(125_000_000));
+        Row row = new Row().addValue("text", value).addValue("price", new ReportRows.Price(125_000_000));
         writer.writeRow(row);
         writer.writeRow(row);
         writer.finishOutput();

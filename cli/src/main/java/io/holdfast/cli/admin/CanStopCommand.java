@@ -17,7 +17,6 @@ import io.holdfast.control.operator.OperatorClient;
 import io.holdfast.control.operator.SessionInfo;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.records.ClusterArchive;
 import java.time.Duration;
 import java.util.HashSet;
@@ -51,6 +50,11 @@ public final class CanStopCommand extends AdminCommand {
         Optional<String> obstacle =
                 Polling.pollUntil(() -> findObstacle(file, client, nodes), Optional::isEmpty, SETTLE_TIMEOUT);
         if (obstacle.isPresent()) {
+            ClusterStatus status = client.getStatus(OperatorClient.STATUS_TIMEOUT);
+            if (status.listReachableNodes().isEmpty()) {
+                throw new CommandException(
+                        CommandException.UNAVAILABLE, "no node answers: " + status.describeProblems());
+            }
             throw new CommandException(
                     CommandException.REFUSED,
                     (isSite ? "site " : "") + subject + " cannot be stopped now: " + obstacle.orElseThrow());
@@ -119,9 +123,7 @@ public final class CanStopCommand extends AdminCommand {
     static Optional<String> checkMatchers(
             Membership membership, ClusterStatus status, NodeStatus leader, int stoppedSet) {
         int servingSet = status.nodes().stream()
-                .filter(node -> node.isMatcher()
-                        && node.isServing()
-                        && !node.hasInvalidCertificate())
+                .filter(node -> node.isMatcher() && node.isServing() && !node.hasInvalidCertificate())
                 .mapToInt(node -> Membership.toSet(node.node().index()))
                 .sum();
         int healthySet = servingSet & leader.healthyMatcherSet();

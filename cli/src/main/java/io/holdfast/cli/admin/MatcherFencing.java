@@ -10,7 +10,6 @@ import io.holdfast.control.operator.Requests.NodeRequest;
 import io.holdfast.platform.Generations;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
-import io.holdfast.platform.link.GenerationFence;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

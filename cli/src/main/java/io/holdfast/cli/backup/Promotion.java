@@ -1,11 +1,9 @@
 package io.holdfast.cli.backup;
 
-import org.agrona.DirectBuffer;
-import io.holdfast.protocol.ClusterVersion;
-import io.holdfast.config.VenueSettings;
 import io.holdfast.cli.admin.NodeAdminCommands;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.config.file.ClusterFile;
 import io.holdfast.config.file.SubscribersFile;
 import io.holdfast.config.file.TextFiles;
@@ -20,6 +18,7 @@ import io.holdfast.control.operator.SessionInfo;
 import io.holdfast.platform.FileDisk;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.records.LastReports;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 
 /** Makes the spare cluster from a learner's state: a backup, its restore and a forced recovery. See journal/decisions/standby.md. */
@@ -166,9 +166,8 @@ final class Promotion {
                         .map(difference -> "on " + status.node() + ", " + difference))
                 .toList();
         if (!differences.isEmpty()) {
-            throw new CommandException(
-                    "a spare node runs with other settings than the venue: " + String.join("; ", differences)
-                            + ". Copy " + standby.path() + " to its host, " + advice);
+            throw new CommandException("a spare node runs with other settings than the venue: "
+                    + String.join("; ", differences) + ". Copy " + standby.path() + " to its host, " + advice);
         }
     }
 

@@ -187,7 +187,7 @@ public final class StandbyCommands {
                         }
                         promotion.startMatchers();
                         promotion.requireEmptyMatchers();
-promotion.requireVenueSettings(venue.config(), "and repeat the command");
+                        promotion.requireVenueSettings(venue.config(), "and repeat the command");
                         promotion.writeLastReports(lastReportsPath);
                     };
                     if (isDrill) {
@@ -255,7 +255,9 @@ promotion.requireVenueSettings(venue.config(), "and repeat the command");
         /** Changes no replicated state, so it can be repeated after brokers have logged on. */
         private void finishPromotion(Promotion promotion, Path directory, ClusterConfig venue) {
             promotion.startGateways(venue);
-promotion.requireVenueSettings(venue, "restart it, and repeat the command. The standby is promoted, and its gateways accept Logons");
+            promotion.requireVenueSettings(
+                    venue,
+                    "restart it, and repeat the command. The standby is promoted, and its gateways accept Logons");
             String note = promotion.queryNote();
             int sessionCount = promotion.countSessions();
             Path unfinishedPath = directory.resolve(UNFINISHED_FILE);

@@ -163,7 +163,7 @@ class CanStopCommandTest {
                 false,
                 ClusterVersion.LATEST,
                 ClusterVersion.LATEST,
-COMMIT_INDEX,
+                COMMIT_INDEX,
                 0,
                 0,
                 0,

@@ -1,17 +1,11 @@
 package io.holdfast.config.file;
 
-import io.holdfast.config.VenueSettings;
 import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.ConfigException;
-import io.holdfast.config.GatewaySettings;
-import io.holdfast.config.MatcherSettings;
-import io.holdfast.config.TradingDay;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Credential;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** Compares a standby's configuration files with the venue's settings. */
 public final class StandbySettings {
@@ -22,7 +16,8 @@ public final class StandbySettings {
         if (standby.config().clusterId().equals(venue.clusterId())) {
             throw new ConfigException(standby.path(), "has the venue's cluster_id; expected one of its own");
         }
-List<String> differences = VenueSettings.fromConfig(standby.config()).listDifferences(VenueSettings.fromConfig(venue));
+        List<String> differences =
+                VenueSettings.fromConfig(standby.config()).listDifferences(VenueSettings.fromConfig(venue));
         if (!differences.isEmpty()) {
             throw new ConfigException(
                     standby.path(),

@@ -8,6 +8,7 @@ import io.holdfast.platform.simulation.LinkConditions;
 import io.holdfast.platform.simulation.SimulatedDisk;
 import io.holdfast.platform.simulation.SimulatedNetwork;
 import io.holdfast.platform.simulation.SimulatedNode;
+import io.holdfast.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -292,6 +293,24 @@ class LearnerLogTest {
     }
 
     @Test
+    void keepsItsLogIfTheMissedRecoveryWasOfRelease040() {
+        startCluster(3);
+        learner.node.kill();
+        // That release added at most 1,000 to the term.
+        raiseLeaderTerm(cluster.getLog(cluster.findLeader()).getCommitTerm() + 1000);
+        cluster.runFor(3000 * MS);
+
+        learner.node.start();
+        cluster.runFor(6000 * MS);
+
+        KnownIssue.expectFailure(
+                "the learner's stop",
+                () -> assertThat(learner.node.getStopReason())
+                        .as("the learner's stop")
+                        .isPresent());
+    }
+
+    @Test
     void downloadsSnapshotAfterItHasFollowedForcedRecovery() {
         startCluster(3);
         raiseLeaderTerm();
@@ -319,7 +338,10 @@ class LearnerLogTest {
     }
 
     private void raiseLeaderTerm() {
-        long minTerm = 2 * ReplicatedLog.MIN_RECOVERY_TERM_STEP;
+        raiseLeaderTerm(2 * ReplicatedLog.MIN_RECOVERY_TERM_STEP);
+    }
+
+    private void raiseLeaderTerm(long minTerm) {
         int leader = cluster.findLeader();
         cluster.getNode(leader).execute(() -> {
             cluster.getLog(leader).setReachableClientCount(0);

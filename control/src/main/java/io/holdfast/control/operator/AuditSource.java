@@ -4,7 +4,6 @@ import io.holdfast.control.CommandException;
 import io.holdfast.control.Polling;
 import io.holdfast.engine.session.TrailAmendments;
 import io.holdfast.platform.NodeId;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;

@@ -1,6 +1,5 @@
 package io.holdfast.control.operator;
 
-import io.holdfast.protocol.sbe.QuerySettingsEncoder;
 import io.holdfast.config.GatewayConfig;
 import io.holdfast.platform.Generations;
 import io.holdfast.protocol.Messages;
@@ -33,6 +32,7 @@ import io.holdfast.protocol.sbe.QueryCredentialsEncoder;
 import io.holdfast.protocol.sbe.QueryGenerationsEncoder;
 import io.holdfast.protocol.sbe.QueryNodeEncoder;
 import io.holdfast.protocol.sbe.QueryQuarantineEncoder;
+import io.holdfast.protocol.sbe.QuerySettingsEncoder;
 import io.holdfast.protocol.sbe.RaiseGenerationsEncoder;
 import io.holdfast.protocol.sbe.ReadArchivedSessionsEncoder;
 import io.holdfast.protocol.sbe.ReadBackupEncoder;

@@ -1,6 +1,5 @@
 package io.holdfast.matcher.learner;
 
-import io.holdfast.config.VenueSettings;
 import io.holdfast.admin.GenerationRequests;
 import io.holdfast.admin.History;
 import io.holdfast.admin.OperatorGuard;
@@ -8,6 +7,7 @@ import io.holdfast.config.ClusterConfig;
 import io.holdfast.config.FeedSubscribers;
 import io.holdfast.config.HostShare;
 import io.holdfast.config.Metrics;
+import io.holdfast.config.VenueSettings;
 import io.holdfast.consensus.ReplicatedLog;
 import io.holdfast.consensus.Role;
 import io.holdfast.consensus.StateMachine;
@@ -156,7 +156,7 @@ public final class LearnerNode implements Agent {
                         new History(environment),
                         credentials.keyring(),
                         VenueSettings.fromConfig(config).encodeBytes(),
-engine::getActiveVersion,
+                        engine::getActiveVersion,
                         new GenerationRequests(environment, binding, new QuarantineRequests(quarantine, operators))));
         transport.listen(config.getLearner(id).getAdminBindAddress(), router);
         for (NodeId matcher : config.listNodes(NodeId.Kind.MATCHER)) {

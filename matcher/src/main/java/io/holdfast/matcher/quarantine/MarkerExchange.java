@@ -6,7 +6,6 @@ import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
 import io.holdfast.platform.link.Link;
 import io.holdfast.platform.link.LinkHandler;
-import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.FailedRequest;
 import io.holdfast.protocol.Messages;
 import io.holdfast.protocol.QuarantineReport;
@@ -42,10 +41,10 @@ public final class MarkerExchange {
         return new LinkHandler() {
             @Override
             public void onLinkOpened(Link link) {
-links.add(link);
-                    if (!markers.isEmpty()) {
-                        sendReport(link, /* blockedIndex= */ 0);
-                    }
+                links.add(link);
+                if (!markers.isEmpty()) {
+                    sendReport(link, /* blockedIndex= */ 0);
+                }
                 handler.onLinkOpened(link);
             }
 

@@ -258,7 +258,9 @@ class StandbyTest {
         assertThat(outdatedText).isNotEqualTo(text);
         Files.writeString(configPath, outdatedText);
         spare.startNode(NodeId.ofGateway(0));
-        waitUntil("the gateway's start", () -> spare.getClient().queryNode(NodeId.ofGateway(0)).state() != null);
+        waitUntil(
+                "the gateway's start",
+                () -> spare.getClient().queryNode(NodeId.ofGateway(0)).state() != null);
         Files.writeString(configPath, text);
 
         assertThat(promoteLearner("--accept-data-loss").assertExitCode(CommandException.FAILED))
