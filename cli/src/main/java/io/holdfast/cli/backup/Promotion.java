@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -75,12 +76,15 @@ final class Promotion {
 
     /** A gateway would serve brokers before their numbers are raised, or from the copy of a drill. */
     void requireNoGateway() {
-        for (NodeId node : client.getStatus(OperatorClient.STATUS_TIMEOUT).listReachableNodes()) {
-            if (node.kind() == NodeId.Kind.GATEWAY) {
-                throw new CommandException(
-                        CommandException.REFUSED, "the spare " + node + " is running; stop it first");
-            }
-        }
+        findRunningGateway().ifPresent(node -> {
+            throw new CommandException(CommandException.REFUSED, "the spare " + node + " is running; stop it first");
+        });
+    }
+
+    Optional<NodeId> findRunningGateway() {
+        return client.getStatus(OperatorClient.STATUS_TIMEOUT).listReachableNodes().stream()
+                .filter(node -> node.kind() == NodeId.Kind.GATEWAY)
+                .findFirst();
     }
 
     /** Restores a backup of {@code learner}, and returns the index of its last log entry. */

@@ -172,7 +172,10 @@ public final class StandbyCommands {
                                     : new SpareNodes.Script(nodeScript, spare.getConfig()),
                             dataDirectory == null ? spare.getDataDirectory(Promotion.RESTORED_MATCHER) : dataDirectory);
                     if (FileStatus.isPresent(directory.resolve(LAST_REPORTS_FILE))) {
-                        requireCurrentCopy(venueClient, learner, directory);
+                        // A cluster that serves brokers is the venue, whatever the learner holds.
+                        if (promotion.findRunningGateway().isEmpty()) {
+                            requireCurrentCopy(venueClient, learner, directory);
+                        }
                         promotion.startMatchers();
                         finishPromotion(promotion, directory, venue.config());
                         return;
@@ -219,12 +222,16 @@ public final class StandbyCommands {
                                 + new ClusterStatus(List.of(status)).describeProblems()
                                 + ". If that learner is lost for good, add --accept-earlier-copy");
             }
+            String advice = FileStatus.isPresent(directory.resolve(LAST_REPORTS_FILE))
+                    ? "The spare cluster may have served brokers since, and then has the only copy of their orders."
+                            + " To continue with it, add --accept-earlier-copy"
+                    : "For the learner's state, stop the spare matchers, set their data aside, delete "
+                            + directory.resolve(UNFINISHED_FILE)
+                            + ", and repeat. For the copy, add --accept-earlier-copy";
             throw new CommandException(
                     CommandException.REFUSED,
-                    copy + ", but " + learner + " has entry " + status.appliedIndex()
-                            + "; nothing was changed. For the learner's state, stop the spare matchers, set their data aside, delete "
-                            + directory.resolve(UNFINISHED_FILE) + " and any " + LAST_REPORTS_FILE
-                            + ", and repeat. For the copy, add --accept-earlier-copy");
+                    copy + ", but " + learner + " has entry " + status.appliedIndex() + "; nothing was changed. "
+                            + advice);
         }
 
         private void runPromotion(

@@ -173,6 +173,7 @@ class StandbyTest {
         assertThat(siblingFile).exists();
         assertThat(standbyDirectory.resolve("matcher-0/promotion-backup")).doesNotExist();
         assertInterruptedPromotionStartsGateway();
+        assertRepeatKeepsTheServedCluster();
     }
 
     @Test
@@ -249,6 +250,22 @@ class StandbyTest {
         }
         assertThat(unfinishedFile).doesNotExist();
         promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED);
+    }
+
+    /** The learner has another entry than the copy, as if the old cluster had run since. */
+    private void assertRepeatKeepsTheServedCluster() throws IOException {
+        Path unfinishedFile = standbyDirectory.resolve("last-reports.csv.unfinished");
+        Files.writeString(standbyDirectory.resolve("promotion.index"), "1");
+        Files.copy(standbyDirectory.resolve("last-reports.csv"), unfinishedFile);
+        promoteLearner("--accept-data-loss").assertExitCode(0);
+
+        Files.copy(standbyDirectory.resolve("last-reports.csv"), unfinishedFile);
+        try (LocalCluster spare = new LocalCluster(standbyDirectory)) {
+            spare.killNode(NodeId.ofGateway(0));
+        }
+        assertThat(promoteLearner("--accept-data-loss").assertExitCode(CommandException.REFUSED))
+                .contains("may have served brokers")
+                .doesNotContain("aside");
     }
 
     private void assertPromotionNamesOutdatedGateway(LocalCluster spare) throws IOException {
