@@ -15,5 +15,9 @@ whatever proves that the date has ended: the matchers or the learner, a later fi
 **Test:** `BackupTest.restoresOnlineBackupForCancelsOnlyAndIssuesNoIdAgain`, `AuditCommandTest.namesLossOfTheNextDayOnlyIfItMayIncludeACloseOnTheDate`,
 `DirectoryArchiveTest.takesLossOfTheOpenDayFromTheCatalogThatCoversTheDate` and `DataLossRecoveryTest.marksTheDateOfTheLastKeptEntryAsTheFirstThatMayLackAClose`.
 
+`ReleasedDataTest` and `StandbyTest` exported such a date, and now expect the same rows and that error.
+
+**What failed:** The first version asked a learner for its list of sessions, which only matchers served. A learner now does too, and is asked only from cluster version 6.
+
 **Cost:** Four bytes in each mark, and one field in `days.json`. `export --date`, `audit --date`, `backup` and `archive move` read each matcher's list of sessions once.
 Without a schedule, the restore of a backup from the date of its last close makes that date exit with 1, also if no further close was lost.

@@ -12,6 +12,7 @@ import io.holdfast.engine.archive.BlockAddress;
 import io.holdfast.engine.archive.DayId;
 import io.holdfast.platform.Membership;
 import io.holdfast.platform.NodeId;
+import io.holdfast.protocol.ClusterVersion;
 import io.holdfast.protocol.sbe.ClosedDayInfoDecoder;
 import io.holdfast.protocol.sbe.Flag;
 import io.holdfast.protocol.sbe.MessageHeaderDecoder;
@@ -119,6 +120,10 @@ public final class ClusterArchive implements Archive {
     private final OperatorClient client;
     private final @Nullable NodeId learner;
     private final List<NodeId> matchers = new ArrayList<>();
+
+    /** Those of {@link #matchers} that can have marked a loss. A learner of release 0.4.0 does not list its sessions. */
+    private final List<NodeId> lossSources = new ArrayList<>();
+
     private boolean isGatewayRequired;
     private Instant leaderSeenTime = Instant.now();
     private Listing lastListing = new Listing(List.of(), LocalDate.EPOCH, CloseTimes.UNKNOWN, /* hasLeader= */ false);
@@ -169,6 +174,7 @@ public final class ClusterArchive implements Archive {
             leaderSeenTime = Instant.now();
         }
         matchers.clear();
+        lossSources.clear();
         Map<Integer, Day> days = new TreeMap<>();
         ClusterStatus sources = learner == null ? status : waitForLearner(learner, status);
         String failure = sources.describeProblems();
@@ -192,6 +198,9 @@ public final class ClusterArchive implements Archive {
                                 : matcher.appliedIndex() >= leader.commitIndex())
                         .isPresent();
                 matchers.add(matcher.node());
+                if (matcher.activeVersion() >= ClusterVersion.V6) {
+                    lossSources.add(matcher.node());
+                }
             } catch (CommandException e) {
                 failure = e.getMessage();
             }
@@ -254,14 +263,14 @@ public final class ClusterArchive implements Archive {
     List<DataLosses.Loss> fetchLosses() {
         SessionIdentities sessions = new SessionIdentities();
         List<String> failures = new ArrayList<>();
-        for (NodeId matcher : matchers) {
+        for (NodeId matcher : lossSources) {
             try {
                 AuditSource.listArchivedSessions(client, matcher).forEach(sessions::addArchivedSession);
             } catch (CommandException e) {
                 failures.add(e.getMessage());
             }
         }
-        if (failures.size() == matchers.size()) {
+        if (!failures.isEmpty() && failures.size() == lossSources.size()) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
                     "cannot list the cluster's data losses: " + String.join("; ", failures));

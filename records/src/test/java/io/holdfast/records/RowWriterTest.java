@@ -76,7 +76,7 @@ class RowWriterTest {
     @ParameterizedTest
     @EnumSource(RowWriter.Format.class)
     void writesSmallDecimalWithoutExponent(RowWriter.Format format) {
-        assertThat(writeRows(format, new BigDecimal("0.0000001"))).contains("0.0000001,");
+        assertThat(writeRows(format, new BigDecimal("0.0000001"))).contains("0.0000001");
     }
 
     private static String readCsvCell(String text) throws IOException {

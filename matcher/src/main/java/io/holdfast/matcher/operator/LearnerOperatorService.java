@@ -21,6 +21,7 @@ import io.holdfast.protocol.sbe.NodeState;
 import io.holdfast.protocol.sbe.NodeStatusEncoder;
 import io.holdfast.protocol.sbe.QueryNodeDecoder;
 import io.holdfast.protocol.sbe.ReadArchiveBlockDecoder;
+import io.holdfast.protocol.sbe.ReadArchivedSessionsDecoder;
 import io.holdfast.protocol.sbe.ReadBackupDecoder;
 import io.holdfast.protocol.sbe.ReplaceSubscribersDecoder;
 import io.holdfast.protocol.sbe.SetMatcherAddressDecoder;
@@ -40,9 +41,11 @@ public final class LearnerOperatorService implements LinkHandler {
             .allowMessage(ReadBackupDecoder.class)
             .allowMessage(ConfirmBackupDamageDecoder.class)
             .allowMessage(ListClosedDaysDecoder.class)
+            .allowMessage(ReadArchivedSessionsDecoder.class)
             .allowMessage(ReadArchiveBlockDecoder.class);
     private final BackupRequests backupRequests;
     private final ArchiveRequests archiveRequests;
+    private final Listings listings;
     private final SubscriberRequests subscriberRequests;
     private final Engine engine;
     private final LearnerLog log;
@@ -70,6 +73,7 @@ public final class LearnerOperatorService implements LinkHandler {
         backupRequests = new BackupRequests(
                 environment, engine, replica, (minIndex, onLeased) -> onLeased.accept(log.leaseSnapshot(minIndex)));
         archiveRequests = new ArchiveRequests(archive);
+        listings = new Listings(engine, replica::hasState);
         subscriberRequests = new SubscriberRequests(environment);
     }
 
@@ -91,6 +95,11 @@ public final class LearnerOperatorService implements LinkHandler {
             }
             case ConfirmBackupDamageDecoder.TEMPLATE_ID -> backupRequests.confirmDamage(link, buffer, offset);
             case ListClosedDaysDecoder.TEMPLATE_ID -> archiveRequests.listDays(link, buffer, offset);
+            case ReadArchivedSessionsDecoder.TEMPLATE_ID ->
+                listings.readArchivedSessions(
+                        link,
+                        new ReadArchivedSessionsDecoder()
+                                .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder()));
             case ReadArchiveBlockDecoder.TEMPLATE_ID -> {
                 return archiveRequests.readBlock(link, buffer, offset);
             }

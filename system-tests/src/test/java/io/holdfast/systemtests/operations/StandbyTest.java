@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
@@ -135,7 +136,9 @@ class StandbyTest {
                 assertTradesOnStandby(spare, broker.getSession(), lostReport);
                 assertNumbersAreNewWithoutReset(spare, idleBroker);
                 assertThat(fetchFeedSession(spare)).isNotEqualTo(feedSession);
-                assertThat(exportOrders(spare)).isEqualTo(expectedExport);
+                // The promotion may have lost a further close of that date.
+                assertThat(exportOrders(spare))
+                        .matches(Pattern.quote(expectedExport) + "holdfast: .* has lost what happened from .*\\n");
             }
             promoteLearner("--drill").assertExitCode(CommandException.REFUSED);
         }

@@ -179,7 +179,10 @@ class ReleasedDataTest {
                             Stream.of("export", kind, "--date", date, "--format", "jsonl"), Stream.of(options))
                     .toArray(String[]::new);
             CommandRun recorded = new CommandRun(0, Files.readString(directory.resolve("expected/" + kind + ".jsonl")));
-            assertThat(CommandRun.runCommand(nodes, arguments).parseJsonLines())
+            // The backup is of the close's date, so the restore may have lost a further close.
+            String output = CommandRun.runCommand(nodes, arguments).assertExitCode(CommandException.FAILED);
+            String rows = output.replaceFirst("(?m)^holdfast: .*the cluster has lost what happened .*\\n", "");
+            assertThat(new CommandRun(0, rows).parseJsonLines())
                     .isNotEmpty()
                     .containsExactlyElementsOf(recorded.parseJsonLines().stream()
                             .map(row -> archiveName.startsWith("28ecaef4")
