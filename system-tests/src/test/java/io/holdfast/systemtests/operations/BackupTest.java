@@ -95,9 +95,10 @@ class BackupTest {
                 .get(0)
                 .get("date")
                 .asText();
-        // The loss may have included another close of this date.
-        assertThat(runCommand(cluster, "export", "orders", "--date", date).assertExitCode(CommandException.FAILED))
-                .contains("\"CANCELLED\"", "the cluster has lost what happened from");
+        // The loss may have included another close of this date, unless midnight has preceded the backup.
+        int expectedExitCode = lastEntryTime.startsWith(date) ? CommandException.FAILED : 0;
+        assertThat(runCommand(cluster, "export", "orders", "--date", date).assertExitCode(expectedExitCode))
+                .contains("\"CANCELLED\"");
         runCommand(cluster, "export", "trades").assertExitCode(CommandException.FAILED);
         runCommand(cluster, "close-day").assertExitCode(0);
         runCommand(cluster, "export", "trades").assertExitCode(0);

@@ -136,9 +136,9 @@ class StandbyTest {
                 assertTradesOnStandby(spare, broker.getSession(), lostReport);
                 assertNumbersAreNewWithoutReset(spare, idleBroker);
                 assertThat(fetchFeedSession(spare)).isNotEqualTo(feedSession);
-                // The promotion may have lost a further close of that date.
+                // The promotion may have lost a further close of that date, unless midnight has passed.
                 assertThat(exportOrders(spare))
-                        .matches(Pattern.quote(expectedExport) + "holdfast: .* has lost what happened from .*\\n");
+                        .matches(Pattern.quote(expectedExport) + "(holdfast: .* has lost what happened .*\\n)?");
             }
             promoteLearner("--drill").assertExitCode(CommandException.REFUSED);
         }
