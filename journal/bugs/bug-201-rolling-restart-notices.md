@@ -28,9 +28,10 @@ Twenty of those also had the first failed option below.
 heap file, under that file's lock. On a busy host the lock's holder waits for a core, and all others wait for it. With one of three matchers stopped or recovering, that is an outage.
 
 A sampler of the kernel stacks of uninterruptible threads showed it. In the failure of 1,454 notices, the match thread was in `shmem_fallocate` for 1.8 s, and the consensus and gateway loops for 0.9 and 1.3 s.
-The only other failure of those six runs, at up to eight runnable threads for each core, also began with such a wait. ZGC's log reports no allocation stall for it, which had misled an earlier search.
+The other failure before the fix, at up to eight runnable threads for each core, also began with such a wait. ZGC's log reports no allocation stall for it, which had misled an earlier search.
 
-**Fix:** With four or more cores the heap starts at 512 MB.
+**Fix:** With four or more cores the heap starts at 512 MB. The test then passed 8 times in a row, at five to seven runnable threads for each core, and the sampler saw no such wait.
+Before, it had failed 2 of 11 runs. One more run, in whose middle the option changed, had a response after 2,002 ms that was not traced.
 
 | option | why it was not chosen |
 | --- | --- |

@@ -13,4 +13,5 @@ the gateways saw no backlog at the end of their rounds.
 
 **Cost:** One comparison for each entry. Above 2.6 MB/s the throttle is unchanged.
 
-**What remains:** A follower that needs over 400 ms for one entry counts as hung, and limits nothing.
+**What remains:** Two runs of that case on a host with five to seven runnable threads for each core had failovers of 0.7 and 3.3 s, but a light firm got 15 and 264 refusals, and outcomes after up to 0.9 and 6.3 s.
+The lag is now an overload, with pending notices, in which the cancels alone probably exceeded those followers' rate. It was not repeated on a quiet host. A follower that needs over 400 ms for one entry counts as hung, and limits nothing.
