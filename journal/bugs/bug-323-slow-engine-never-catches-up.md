@@ -10,6 +10,8 @@ starts with a gap fill, which the repeats passed, and no TestRequest could be an
 **Fix.** That holds only for a message that was written before the end of a resend. An engine reads in order, so it has handled all before a later one.
 And over 16 repeats wait behind the Logon reply for the broker's ResendRequest, so that they follow the gap fill.
 
+**What failed.** With the full backlog, that wait first had no effect: over 1 MiB of waiting output suspended the input, so the ResendRequest stayed unread until the timeout. It is now read regardless.
+
 **Rejected.** Trusting the Reject of a message that has passed only a gap fill. The engine has only queued the earlier ones then, and drops them at its Logout.
 
 **Test.** `ConfirmationScenarioTest.repeatsFromALaterReportOnEachConnectionOfASlowEngine`. The two tests of a report that passes a resend created that report after

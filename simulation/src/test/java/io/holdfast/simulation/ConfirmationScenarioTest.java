@@ -186,10 +186,13 @@ class ConfirmationScenarioTest {
     }
 
     /** Each Logout leaves the engine with a gap, so each connection starts with a resend. It answers no TestRequest. */
-    @Test
-    void repeatsFromALaterReportOnEachConnectionOfASlowEngine() {
-        venue.fillOrder(40);
-        for (int quantity = 2; quantity <= 6; quantity += 2) {
+    @ParameterizedTest
+    @ValueSource(ints = {40, 6000})
+    void repeatsFromALaterReportOnEachConnectionOfASlowEngine(int fillCount) {
+        venue.broker.sendMessage("G", "11=Y|41=X|55=SYM0|54=1|38=9000|40=2|44=5|59=1");
+        venue.waitForMessage("150=5");
+        venue.fillOrder(fillCount);
+        for (int quantity = 2; quantity <= 4; quantity += 2) {
             int rejectedSeqNum = getSeqNum(venue.waitForMessage("14=" + quantity));
             venue.broker.sendMessage("3", "45=" + rejectedSeqNum + "|373=10");
             venue.waitForMessage("35=5");
@@ -198,6 +201,7 @@ class ConfirmationScenarioTest {
             venue.broker.sendMessage("2", "7=" + (rejectedSeqNum + 1) + "|16=0");
             venue.runForMs(1000);
 
+            assertThat(venue.broker.listMessages("43=Y")).hasSizeLessThanOrEqualTo(2);
             assertThat(listRepeatedQuantities().getFirst()).isEqualTo("" + quantity);
         }
     }

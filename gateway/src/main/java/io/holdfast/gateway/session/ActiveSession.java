@@ -477,8 +477,19 @@ public final class ActiveSession implements SocketListener, SessionHost, FetchOw
 
     @Override
     public boolean canAcceptMessage() {
-        return canRespond()
-                && (isReadingFinalInput || (!flow.isFull() && (hasCredit() || gate.isExempt(socket.peekMessage()))));
+        if (!canRespond()) {
+            return isAwaitedResendRequestNext();
+        }
+        return isReadingFinalInput || (!flow.isFull() && (hasCredit() || gate.isExempt(socket.peekMessage())));
+    }
+
+    /** The output that waits for this message must not suspend the input before it. */
+    private boolean isAwaitedResendRequestNext() {
+        if (!recoveryHold.awaitsResendRequest() || logonGate.isClosed() || !protocol.canAcceptMessage()) {
+            return false;
+        }
+        FixMessage next = socket.peekMessage();
+        return next != null && next.getMsgType() == MsgTypes.RESEND_REQUEST;
     }
 
     private boolean canRespond() {

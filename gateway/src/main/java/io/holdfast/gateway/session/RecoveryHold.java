@@ -71,6 +71,10 @@ final class RecoveryHold {
         }
     }
 
+    boolean awaitsResendRequest() {
+        return isActive && awaitsResendRequest;
+    }
+
     boolean isActive() {
         return isActive;
     }
