@@ -115,3 +115,18 @@ Reviewed by a model that wrote none of this release up to then, from the diffs. 
 | `ScheduledAuctionFeature` | Stricter, with one gap | The first calendar has the same draws as before. A quarter of the market seeds may now change it, and those seeds no longer require a status message for each phase. |
 | `state-layouts.txt` | As strict | It only adds regions. No version or constant of an existing one changed. |
 | `SessionVenue` | As strict | It upgrades through each version, answers the last TestRequest instead of the first, and has two new helpers. No assertion was removed. |
+
+## The changes from 9c598929 to 3ca891f3
+
+Reviewed from the diffs by the model of the last section, which wrote none of these. Its own changes of the checker are in [another review](wide-checks-of-0.4.0.md). The only one that loosens a check is [bug 351](../bugs/bug-351-checker-ignores-deferred-close.md).
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `OverloadRun` gives the followers the leader's costs | Stricter | It changes a fault test's workload to the one that failed more often, in 7 of 12 seeds against 2 of 16. The limits are the same. |
+| Two cases of `ConfirmationScenarioTest` create the new fill before the resend | Allowed | They are about a report that passes a resend, and now have one. The repeats that they assert are the same. Reports ahead of one that follows the resend no longer repeat, since the engine has read them. |
+| `ConfirmationScenarioTest.repeatsFromALaterReportOnEachConnectionOfASlowEngine` | Stricter | It has two connections instead of three, but also 6,000 fills and a limit on the duplicates. |
+| `ReusedClOrdIdNoticeScenarioTest`, `EndOfDayTest`, `BackupTest` | Stricter | Expected failures became assertions. That of the endless resend now activates the latest version first. `BackupTest` takes its expected exit code from the backup's time, for a run across midnight. |
+| `ReleasedDataTest`, `StandbyTest` expect a warning of the loss in an export after a restore or a promotion | As strict | The rows are compared as before. `StandbyTest` accepts the export with or without the warning. **Scripts:** such an export of the backup's date now exits with 1. |
+| `CanStopCommandTest` drops the case of a leader of release 0.3.0 | Allowed | That release cannot link. A follower that the leader does not report as healthy still does not count. |
+| `RowWriterTest.writesSmallDecimalWithoutExponent` no longer requires a comma after the number | Slightly wide | The test is new, and still fails on an exponent, but not on trailing zeros. |
+| `OverloadOnsetScenarioTest`, `OverloadMonitorTest`, `FencedRequestScenarioTest`, `HostEnvironmentTest`, `LearnerLogTest`, `DataLossRecoveryTest` | As strict | They add cases or move code into helpers. |
