@@ -10,6 +10,7 @@
 The matchers refuse that with a report only if a reset has fenced the reject, also after the gateway's restart.
 
 **What failed.** Holding the request in place of the reject. It then got 150=8 instead of 380=4 after any outage (`SequenceResetScenarioTest.sendsUnwrittenRejectsAndNoticesInTheirOrder`).
+Then a model and seed 6000000065 showed two outcomes: a restarted gateway copied the held request, which overtook the reject. Such a request now has no copies, and a new order's is dropped unless it is fenced.
 
 **Test.** `FencedRequestScenarioTest.answersTheUntransmittedRequestsOfAClosedConnection`.
 

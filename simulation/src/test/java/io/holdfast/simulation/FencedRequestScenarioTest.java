@@ -73,6 +73,25 @@ class FencedRequestScenarioTest {
         assertThat(successor.listMessages("11=R")).singleElement().asString().contains("|35=9|", "|37=1|");
     }
 
+    @Test
+    void givesOnlyTheRejectToAnOrderOfAClosedConnectionIfItsGatewayRestartsInTheOutage() {
+        venue.pauseMatchers();
+        venue.runForMs(1000);
+        sendRequests(1);
+        venue.broker.closeConnection();
+        venue.runForMs(3000);
+        venue.primary.kill();
+        venue.primary.start();
+        venue.runForMs(2000);
+        venue.endFaults();
+
+        venue.logOnWithReset(BACKUP);
+        venue.runForMs(1000);
+
+        assertThat(venue.broker.listMessages("379=NEW0")).hasSize(1);
+        assertThat(venue.broker.listMessages("11=NEW0")).isEmpty();
+    }
+
     /** The broker leaves its connection open, and never reads the reject that the gateway writes to it. */
     @Test
     void answersOnTheNewConnectionAnOrderThatACutOffGatewayRefuses() {

@@ -13,6 +13,7 @@ import io.holdfast.protocol.sbe.MessageHeaderDecoder;
 import io.holdfast.protocol.sbe.OrderRequestDecoder;
 import io.holdfast.protocol.sbe.OrderRequestEncoder;
 import io.holdfast.protocol.sbe.Reason;
+import io.holdfast.protocol.sbe.RequestType;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -164,6 +165,9 @@ public final class HeldRequestTable {
                 // The broker may have given it up before a scheduled reset, or by 141=Y. Or its reject is fenced.
                 requestEditor.wrap(requestBuffer, HEADER_LENGTH).refusal(Reason.EXPIRED);
             }
+        }
+        if (isFallbackOfUnfencedReject()) {
+            return SETTLED;
         }
         if (isFirstOfLostEpoch()) {
             long range = ranges.addRange(
@@ -319,6 +323,14 @@ public final class HeldRequestTable {
     /** Earlier versions recognize the repeat of such a refusal only by its ClOrdID, which a close can free. */
     private boolean remembersRefusals() {
         return sessions.version.isAtLeast(ClusterVersion.V6);
+    }
+
+    /** A new order whose reject was never written is answered only once a reset has fenced the record of that reject. */
+    private boolean isFallbackOfUnfencedReject() {
+        return held.orderId() == Messages.NO_NOTICE_ORDER_ID
+                && request.refusal() == Reason.BUSINESS_REJECTED
+                && request.requestType() == RequestType.NEW_ORDER
+                && sessions.version.isAtLeast(ClusterVersion.V6);
     }
 
     private boolean isUnorderedRefusal() {

@@ -101,6 +101,10 @@ final class CopyBacklog {
         }
         held.wrapAndApplyHeader(entry, 0, header);
         request.wrapAndApplyHeader(entry, held.limit() + HeldRequestDecoder.requestHeaderLength(), header);
+        if (held.orderId() == Messages.NO_NOTICE_ORDER_ID) {
+            // Its connection is closed, and it relies on its position among that connection's records.
+            closedEpochs.put(request.sessionId(), request.sessionEpoch());
+        }
         return closedEpochs.get(request.sessionId()) != request.sessionEpoch()
                 && held.firstSeqNum() != Messages.UNORDERED_FIRST_SEQ_NUM;
     }

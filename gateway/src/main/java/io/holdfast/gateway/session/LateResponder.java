@@ -183,7 +183,7 @@ final class LateResponder {
         boolean isReplace = request.requestType() == RequestType.REPLACE;
         boolean isInUse =
                 isReplace && !orders.trackRefusedReplace(request, doesRefusalUseUpClOrdId(), outbound.getNextSeqNum());
-        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(isReplace ? Reason.BUSINESS_REJECTED : Reason.EXPIRED);
+        requestEditor.wrap(requestBytes, HEADER_LENGTH).refusal(Reason.BUSINESS_REJECTED);
         int length = encodeHeldRequest(Messages.NO_NOTICE_ORDER_ID, isInUse, outbound);
         if (isReplace) {
             // It also links the ClOrdID to the order, so it must precede the record that settles its inbound number.
