@@ -20,6 +20,10 @@ public final class ByteBudget {
         return usedBytes >= limitBytes / 2;
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }

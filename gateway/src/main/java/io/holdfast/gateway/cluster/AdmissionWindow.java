@@ -27,6 +27,9 @@ final class AdmissionWindow {
 
     private static final int LIGHT_FIRM_DIVISOR = 4;
 
+    /** What a round adds for an overdue light firm or record. Growth by a factor alone keeps a small window small if all gateways grow alike. */
+    private static final int OVERDUE_INCREMENT = 16;
+
     private double limit = MAX_REQUEST_COUNT;
     private long baseRoundNs;
 
@@ -39,6 +42,7 @@ final class AdmissionWindow {
     private long urgentWaitNs;
     private long recordWaitNs;
     private boolean isLightFirmOverdue;
+    private boolean isFlooded;
 
     boolean hasCapacity(int inFlightCount) {
         return inFlightCount < limit;
@@ -51,6 +55,11 @@ final class AdmissionWindow {
 
     void setLightFirmOverdue(boolean isOverdue) {
         isLightFirmOverdue = isOverdue;
+    }
+
+    /** {@code isFlooded}: one firm's backlog keeps exhausting its credit. */
+    void setFlooded(boolean isFlooded) {
+        this.isFlooded = isFlooded;
     }
 
     /** Returns the part of the last round that the leader's apply backlog does not explain. */
@@ -74,7 +83,10 @@ final class AdmissionWindow {
     }
 
     /** {@code backlogNs} is the leader's last apply backlog. The numbers are the gateway's request numbers. */
-    void updateLimit(long backlogNs, int inFlightCount, long committedNumber, long lastNumber, long nowNs) {
+    void updateLimit(
+            long backlogNs, int requestCount, int recordCount, long committedNumber, long lastNumber, long nowNs) {
+        // Records that fill their smaller window use all of the limit.
+        int inFlightCount = Math.max(requestCount, recordCount * (isLightFirmOverdue ? LIGHT_FIRM_DIVISOR : 1));
         maxInFlightCount = Math.max(maxInFlightCount, inFlightCount);
         maxBacklogNs = Math.max(maxBacklogNs, backlogNs);
         if (backlogNs > MAX_BACKLOG_NS) {
@@ -86,17 +98,22 @@ final class AdmissionWindow {
         if (committedNumber < roundEndNumber || roundNs < MIN_ROUND_NS) {
             return;
         }
-        double growth = MAX_FAIRNESS_GROWTH
-                        * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
-                + MAX_URGENCY_GROWTH
-                        * Math.sqrt(Math.min(1, Math.max(urgentWaitNs, recordWaitNs) / MAX_URGENT_WAIT_NS));
+        // A flood's waits would never end, so they must not take the other gateways' share.
+        double growth = isFlooded && !isLightFirmOverdue ? 0 : computeGrowth();
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
-        limit = Math.clamp(limit * (1 + GAIN * (growth - excess)), MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
+        int increment = isLightFirmOverdue || (!isFlooded && recordWaitNs >= MAX_URGENT_WAIT_NS) ? OVERDUE_INCREMENT : 0;
+        limit = Math.clamp(limit * (1 + GAIN * (growth - excess)) + increment, MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;
         maxBacklogNs = 0;
         roundStartNs = nowNs;
         roundEndNumber = lastNumber;
         maxInFlightCount = 0;
         firmRequestCount = 0;
+    }
+
+    private double computeGrowth() {
+        double waitNs = Math.max(urgentWaitNs, recordWaitNs);
+        return MAX_FAIRNESS_GROWTH * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
+                + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, waitNs / MAX_URGENT_WAIT_NS));
     }
 }

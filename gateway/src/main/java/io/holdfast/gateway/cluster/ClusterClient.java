@@ -44,6 +44,9 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** That window grows with the backlog, so that a busy or distant gateway drains it as fast as the others. */
     private static final int BACKLOG_ROUND_TRIP_COUNT = 32;
 
+    /** In an overload a round trip takes up to 150 ms, and each request waits for its session's rejects. */
+    private static final int OVERLOAD_ROUND_TRIP_COUNT = 2;
+
     /** Beyond that window, records that requests may pass get the commits of this many intervals. More would queue in a slow link. */
     private static final int SPARE_WINDOW_INTERVAL_COUNT = 3;
 
@@ -277,6 +280,11 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         admissionWindow.setLightFirmOverdue(isOverdue);
     }
 
+    /** See {@link AdmissionWindow#setFlooded}. */
+    public void setFlooded(boolean isFlooded) {
+        admissionWindow.setFlooded(isFlooded);
+    }
+
     /** {@code failoverListener} gets the new term and the duration of each failover that has settled. */
     public void setFailoverListener(LongLongConsumer failoverListener) {
         failoverLog.setListener(failoverListener);
@@ -458,7 +466,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
 
     private int computeRecordWindowBytes() {
         return Math.clamp(
-                records.getUncommittedBytes() / BACKLOG_ROUND_TRIP_COUNT,
+                records.getUncommittedBytes()
+                        / (isLeaderOverloaded() ? OVERLOAD_ROUND_TRIP_COUNT : BACKLOG_ROUND_TRIP_COUNT),
                 MIN_RECORD_WINDOW_BYTES,
                 MAX_RECORD_WINDOW_BYTES);
     }
@@ -625,7 +634,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
                     throughput.estimateCommitTimeNs(records.getEndPosition() - records.getTransmitPosition()));
             admissionWindow.updateLimit(
                     leader.applyBacklogNs,
-                    Math.max(inFlightRequestCount, inFlight.getRecordCount()),
+                    inFlightRequestCount,
+                    inFlight.getRecordCount(),
                     inFlight.getCommittedNumber(),
                     inFlight.getLastNumber(),
                     nowNs);

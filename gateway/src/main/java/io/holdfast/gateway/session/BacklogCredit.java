@@ -131,6 +131,8 @@ final class BacklogCredit {
         clusterLimitBytes = client.getClusterBytesPerSecond();
         firmSaturation.endInterval(nowNs);
         totalSaturation.endInterval(nowNs);
+        // An outage's backlog can exhaust the credit of a firm that does not flood.
+        client.setFlooded(firmSaturation.isSaturated() && outageBytes == 0);
     }
 
     private boolean isSaturated() {

@@ -46,6 +46,10 @@ public final class SessionFactory {
     private final RequestShedder shedder;
     private final BacklogCredit credit;
     private final ByteBudget totalQueued = new ByteBudget(MAX_TOTAL_QUEUED_BYTES);
+
+    /** Apart from the buffers' budget, which an overload's unread input can exhaust. */
+    private final ByteBudget amendmentBudget;
+
     private final ByteBudget totalLogonBacklog = new ByteBudget(MAX_TOTAL_LOGON_BACKLOG_BYTES);
     private final OrderTracker orderTracker;
     private final Preloader preloader;
@@ -89,6 +93,7 @@ public final class SessionFactory {
         lateResponder = new LateResponder(
                 clock, client, records, run, cancels, copySender, shedReplaces, orderTracker, metrics);
         shedder = new RequestShedder(clock, client, records, run, shedReplaces);
+        amendmentBudget = new ByteBudget(bufferBudget.getLimitBytes() / 2);
         credit = new BacklogCredit(client, records, clock.getNowNs());
         preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
     }
@@ -176,7 +181,7 @@ public final class SessionFactory {
                 orderTracker,
                 session,
                 new OrderCache(orderTable, () -> directory.countFirmOrders(sessionId)),
-                new PendingAmendments(bufferBudget));
+                new PendingAmendments(amendmentBudget));
     }
 
     MessageEncoder createEncoder(int sessionId, SessionIdentity identity) {
