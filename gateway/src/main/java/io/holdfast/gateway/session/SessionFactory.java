@@ -95,7 +95,7 @@ public final class SessionFactory {
         shedder = new RequestShedder(clock, client, records, run, shedReplaces);
         amendmentBudget = new ByteBudget(bufferBudget.getLimitBytes() / 2);
         credit = new BacklogCredit(client, records, clock.getNowNs());
-        preloader = new Preloader(clock, client, directory, owner -> createOrders(owner, bufferBudget));
+        preloader = new Preloader(clock, client, directory, this::createOrders);
     }
 
     /** Returns the size of all requests that wait for their first response. */
@@ -161,7 +161,7 @@ public final class SessionFactory {
     ReportedOrders loadOrders(FetchOwner session, AcceptedLogon logon) {
         ReportedOrders orders = preloader.takeOrders(logon.entry().getSessionId(), logon.grant());
         if (orders == null) {
-            orders = createOrders(session, logon.socket().getBudget());
+            orders = createOrders(session);
             orders.startLoading(logon.grant().lastReportIndex());
         } else {
             orders.setOwner(session);
@@ -173,7 +173,7 @@ public final class SessionFactory {
         return orders;
     }
 
-    private ReportedOrders createOrders(FetchOwner session, ByteBudget bufferBudget) {
+    private ReportedOrders createOrders(FetchOwner session) {
         int sessionId = session.getSessionId();
         return new ReportedOrders(
                 clock,
