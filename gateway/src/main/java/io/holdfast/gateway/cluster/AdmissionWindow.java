@@ -25,10 +25,13 @@ final class AdmissionWindow {
     /** Up to this wait, a gateway gains on those whose urgent requests have waited less. */
     private static final double MAX_URGENT_WAIT_NS = 1200e6;
 
+    /** Beyond it, a request that follows a record of its session is likely to be late. */
+    private static final long MAX_RECORD_WAIT_NS = 600_000_000L;
+
     private static final int LIGHT_FIRM_DIVISOR = 4;
 
     /** What a round adds for an overdue light firm or record. Growth by a factor alone keeps a small window small if all gateways grow alike. */
-    private static final int OVERDUE_INCREMENT = 16;
+    private static final int OVERDUE_INCREMENT = 4;
 
     private double limit = MAX_REQUEST_COUNT;
     private long baseRoundNs;
@@ -98,10 +101,11 @@ final class AdmissionWindow {
         if (committedNumber < roundEndNumber || roundNs < MIN_ROUND_NS) {
             return;
         }
-        // A flood's waits would never end, so they must not take the other gateways' share.
-        double growth = isFlooded && !isLightFirmOverdue ? 0 : computeGrowth();
+        boolean isOverdue = isLightFirmOverdue || recordWaitNs >= MAX_RECORD_WAIT_NS;
+        // A flood's own waits would never end, so they must not take the other gateways' share.
+        double growth = isFlooded && !isOverdue ? 0 : computeGrowth();
         double excess = (double) (backlogNs - TARGET_BACKLOG_NS) / Math.max(roundNs, backlogNs);
-        int increment = isLightFirmOverdue || (!isFlooded && recordWaitNs >= MAX_URGENT_WAIT_NS) ? OVERDUE_INCREMENT : 0;
+        int increment = isOverdue ? OVERDUE_INCREMENT : 0;
         limit = Math.clamp(limit * (1 + GAIN * (growth - excess)) + increment, MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         baseRoundNs = roundNs - maxBacklogNs;
         maxBacklogNs = 0;

@@ -24,6 +24,9 @@ final class BacklogCredit {
     /** Once a limit is saturated, this part of a second's commits applies, so that a standing backlog makes no request late. */
     private static final int SATURATION_DIVISOR = 3;
 
+    /** One firm may have at most this many seconds of the gateway's own commits, because the other firms' records follow its own. */
+    private static final int MAX_FIRM_LIMIT_FACTOR = 2;
+
     /** The total may be this many seconds of the gateway's own commits, because the start of an ordinary overload leaves up to three. */
     private static final int TOTAL_LIMIT_FACTOR = 4;
 
@@ -140,7 +143,9 @@ final class BacklogCredit {
     }
 
     private long getLimitBytes() {
-        return Math.max(clusterLimitBytes, limitBytes) / (firmSaturation.isSaturated() ? SATURATION_DIVISOR : 1);
+        return firmSaturation.isSaturated()
+                ? limitBytes / SATURATION_DIVISOR
+                : Math.clamp(clusterLimitBytes, limitBytes, MAX_FIRM_LIMIT_FACTOR * limitBytes);
     }
 
     private long getTotalLimitBytes() {
