@@ -39,11 +39,12 @@ class OverloadOnsetScenarioTest {
         assertThat(lastSecond.getMaxWaitUs()).isBetween(1L, 2_000_000L);
         assertThat(run.summarizeAll(windows.getLast()).getLastRefusalNs())
                 .isLessThan(windows.get(1).endNs() + 2 * SECOND_NS);
-        OverloadSummary lightFirms = run.summarizeLightFirms(windows.getFirst());
+        OverloadSummary lightFirms = OverloadSummary.of(
+                windows.getFirst(), OverloadSummary.selectLightFirms(run.listSessions(), /* firmCount= */ 50));
         KnownIssue.expectFailure(
-                "the light firms' refusals",
-                () -> assertThat(lightFirms.getRefusedCount())
-                        .as("the light firms' refusals")
-                        .isZero());
+                "the light firms' longest wait",
+                () -> assertThat(lightFirms.getMaxWaitUs())
+                        .as("the light firms' longest wait")
+                        .isLessThan(2_000_000L));
     }
 }

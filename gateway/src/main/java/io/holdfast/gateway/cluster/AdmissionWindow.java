@@ -117,7 +117,8 @@ final class AdmissionWindow {
 
     private double computeGrowth() {
         double waitNs = Math.max(urgentWaitNs, recordWaitNs);
-        return MAX_FAIRNESS_GROWTH * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
+        return MAX_FAIRNESS_GROWTH
+                        * Math.sqrt(MIN_FIRM_REQUEST_COUNT / Math.max(MIN_FIRM_REQUEST_COUNT, firmRequestCount))
                 + MAX_URGENCY_GROWTH * Math.sqrt(Math.min(1, waitNs / MAX_URGENT_WAIT_NS));
     }
 }

@@ -163,6 +163,8 @@ public final class GatewayOutput implements Agent {
 
     /** Every replica tells the gateway of a late one, so that its last reload finds the ClOrdID on any of them. */
     public void onHeldRefusal(int sessionId, boolean isLate) {
+        // Its record takes a request's capacity. Without it, a flood of replaces makes an equal share look small.
+        overload.countGatewayResponses(sessionId, /* responseCount= */ 0);
         refusals.recordRefusal(sessionId);
         GatewayLink owner = findGateway(engine.getSessions().findConnectedClientId(sessionId));
         if (isLate && owner != null && replica.isServing()) {
