@@ -426,7 +426,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
         return (precedesAllRequests
                         || (admissionWindow.hasRecordCapacity(inFlight.getRecordCount())
                                 && inFlight.getRecordCount() < maxInFlightCount / 2
-                                && inFlight.getRecordBytes() < widenRecordWindow(getWindowBytes() / 2)))
+                                && inFlight.getRecordBytes()
+                                        < widenRecordWindow(computeRecordWindowBytes(), getWindowBytes() / 2)))
                 && tryAddRecord(buffer, offset, length, endPosition);
     }
 
@@ -444,7 +445,8 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     /** Deferred records get half of the slots, the stream's own window, and what the requests leave while the leader keeps up. */
     private boolean offerDeferredRecord(DirectBuffer buffer, int offset, int length, long endPosition) {
         int spareBytes = admissionWindow.hasRecordCapacity(inFlight.getRecordCount()) ? getWindowBytes() : 0;
-        return inFlight.hasCapacity(widenRecordWindow(spareBytes), maxInFlightCount / 2)
+        int ownBytes = computeRecordWindowBytes(BACKLOG_ROUND_TRIP_COUNT);
+        return inFlight.hasCapacity(widenRecordWindow(ownBytes, spareBytes), maxInFlightCount / 2)
                 && tryAddRecord(buffer, offset, length, endPosition);
     }
 
@@ -459,17 +461,17 @@ public final class ClusterClient implements LinkHandler, RecordStream.EntryConsu
     }
 
     /** Returns the record stream's own window, plus as much of {@code spareBytes} as the recent commits justify. */
-    private int widenRecordWindow(int spareBytes) {
-        int ownBytes = computeRecordWindowBytes();
+    private int widenRecordWindow(int ownBytes, int spareBytes) {
         return Math.clamp(throughput.sumLastIntervals(SPARE_WINDOW_INTERVAL_COUNT), ownBytes, ownBytes + spareBytes);
     }
 
     private int computeRecordWindowBytes() {
+        return computeRecordWindowBytes(isLeaderOverloaded() ? OVERLOAD_ROUND_TRIP_COUNT : BACKLOG_ROUND_TRIP_COUNT);
+    }
+
+    private int computeRecordWindowBytes(int roundTripCount) {
         return Math.clamp(
-                records.getUncommittedBytes()
-                        / (isLeaderOverloaded() ? OVERLOAD_ROUND_TRIP_COUNT : BACKLOG_ROUND_TRIP_COUNT),
-                MIN_RECORD_WINDOW_BYTES,
-                MAX_RECORD_WINDOW_BYTES);
+                records.getUncommittedBytes() / roundTripCount, MIN_RECORD_WINDOW_BYTES, MAX_RECORD_WINDOW_BYTES);
     }
 
     /** Follows the leader and transmits to it. */
