@@ -42,8 +42,21 @@ That machine was slower than the one with this capacity.
 | Accepted, % of the capacity | 67, 67, 65 | 62, 73, 107 | 95, 67, 88 | 73, 101, 110 |
 | Refusals after the overload, s | 1.1, 0.7, 0.5 | 3.3, 0.4, 0.4 | 3.3, 2.0, 0.6 | 0.5, 0.1, 0.1 |
 
-**Open:** A held cancel's outcome takes about twice as long as in 0.4.0, because records no longer precede all requests. Light firms still get refusals.
+## What the first fix missed
+
+[On separate machines](../measurements/overload-after-bug-312.md), gateways kept reading but still starved of commits. Two models that tested the fix led to these further changes. They were made together, so none has a gain of its own at full size.
+
+| cause | change | test |
+| --- | --- | --- |
+| The records' byte window was a 32nd of their backlog, so a gateway that shed 60,000 requests/s needed a standing backlog of 2 to 3 s | Half of the backlog in an overload, up to the same 512 KiB. Deferred records keep the small window, because the wide one delayed a light firm by 1.3 s. | None; it showed only at full size |
+| The limit is cut to what is in flight. Records at a quarter of it so cut it to about 40 | They count as using all of it | `AdmissionWindowTest` |
+| Equal growth by a factor keeps a window of 32 small for ever | Each round adds 4 while a light firm or a record is overdue. 16 raised a cancel's p99 from under 400 to 487 ms. | `AdmissionWindowTest` |
+| A second of the cluster's bytes was many seconds of a starved gateway's. A light firm beside a flood was refused for 12 s, which the first fix had caused | At most two seconds of the gateway's own | Only on real processes, in one run. The cap alone did not help there. |
+
+See also [bug 313](bug-313-flood-sheds-light-firms-elsewhere.md).
+
+**Open:** A held cancel's outcome takes about twice as long as in 0.4.0, because records no longer precede all requests. Light firms still get refusals and late outcomes, for which `OverloadOnsetScenarioTest` has the expected failure.
 
 **Test:** `OverloadOnsetScenarioTest`, which has late first responses without the fix.
 
-**Cost:** A flooding firm's backlog can be a second of the cluster's commits instead of its gateway's. The status has 8 more bytes. Beside a leader of 0.4.0, the gateway's own commits are the limit.
+**Cost:** A flooding firm's backlog can be two seconds of its gateway's commits instead of one. The status has 8 more bytes. Beside a leader of 0.4.0, the gateway's own commits are the limit.

@@ -20,3 +20,5 @@ the resend, where it passes nothing. They now create it first, and assert the sa
 **What remains.** The first connection can still confirm nothing, if a new report passes its long resend. The repeats then follow the next reply as new messages.
 
 **Cost.** Each completed resend scans the connection's unwritten output once. A broker without a gap gets such repeats up to 0.5 s later.
+
+**Lead, not reproduced.** `Resender.hasResend` is false for a resend that is only a gap fill, so the Reject of a report that has passed one is trusted after all, unless the hold has kept that report behind it.

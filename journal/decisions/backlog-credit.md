@@ -11,7 +11,7 @@ ahead of every request of their gateway. Once the stream was 1.4 s long, every r
 | --- | --- | --- |
 | Order | `RequestBarriers`, `RefusalBarriers` | A request waits only for an outage's records, and for its own session's responses to earlier requests. |
 | Share | `ClusterClient.offerRecord` | The other records get an admission window of the requests' size, a quarter of it while a light firm is overdue, and half of the bytes and slots. |
-| Bound | `BacklogCredit` | A firm is not read while its untransmitted cancels, replaces and records exceed a second's commits of the whole cluster. Nor is one above an equal share, while the total exceeds that and four seconds of the gateway's own. |
+| Bound | `BacklogCredit` | A firm is not read while its untransmitted cancels, replaces and records exceed a second's commits of the whole cluster, or two of its gateway. Nor is one above an equal share, while the total exceeds that and four seconds of the gateway's own. |
 | Rejects | `SheddingPolicy` | A replace's wait in the socket counts towards its 1.2 s, so the excess still gets 380=4. Its record omits the attributes. |
 
 The credit counts only untransmitted work, so it never empties the window. The share is among the firms that have a backlog, and a session without one is

@@ -130,3 +130,14 @@ Reviewed from the diffs by the model of the last section, which wrote none of th
 | `CanStopCommandTest` drops the case of a leader of release 0.3.0 | Allowed | That release cannot link. A follower that the leader does not report as healthy still does not count. |
 | `RowWriterTest.writesSmallDecimalWithoutExponent` no longer requires a comma after the number | Slightly wide | The test is new, and still fails on an exponent, but not on trailing zeros. |
 | `OverloadOnsetScenarioTest`, `OverloadMonitorTest`, `FencedRequestScenarioTest`, `HostEnvironmentTest`, `LearnerLogTest`, `DataLossRecoveryTest` | As strict | They add cases or move code into helpers. |
+
+## The checker's changes of 9797f60c and 19f65d6e
+
+A model that wrote none of them read their product code and their new tests.
+
+| change | verdict |
+| --- | --- |
+| `TransactTimeChecker.mayBeDeferredUncross` | Looser, and allowed: "the auction's scheduled end uncrosses the book at one price". It needs an auction fill, an end that was due by the close, and a close that may still be pending. Its test negates each of the three. |
+| `TradingHoursChecker` times a drop copy's response by its TransactTime | The earlier link named another session's request, so it checked nothing true. |
+| `Peak` reads a fill's own time | A correction. The rule is unchanged. |
+| `MessageRecorder`, `GatewayRecords` and the quarantined cancel | Stricter. |
