@@ -8,7 +8,7 @@
 
 ## Setup
 
-The runs use the release archive of 4b097db2, whose last change is "Tighten the total credit once many firms' cancels and replaces have exhausted it". **No later change to the gateway's window is measured here.**
+The runs use the release archive of 4b097db2, whose last change is "Tighten the total credit once many firms' cancels and replaces have exhausted it". The [last section](#after-the-changes-to-the-window) measures the later changes to the gateway's window.
 The size, settings and method are those of [the runs before the fix](limits-of-0.5.0-on-separate-machines.md): 5 matchers, 12 gateways and 4,000 sessions on 17 virtual machines of 8 vCPUs, with the checker on. These things differ:
 
 - The processors are AMD EPYC Zen 4, not Zen 5. The capacity was not measured again, so the rates are multiples of the earlier 220,000/s. The build before the fix did not run on these machines.
@@ -85,3 +85,70 @@ Runs 1 and 2 drop the unsynced writes, on a volume of 8 GiB. The last run uses a
   Then they read too little, and were late. One had under 6% of steal time. In run 2 one gateway, with 27%, starved for 10 s. The cause is not traced.
 - Every other gateway of run 1 had about 580 late responses. The examined ones are cancels that name a refused replace. They got no notice, and their outcome waited for 2 to 7 s behind the records.
   The gateway's documented limits on ClOrdIDs may explain that, which was not checked.
+
+## After the changes to the window
+
+### Question
+
+dfcf6a25 widens the records' window in bytes in an overload, grows the admission window additively, corrects its clamp, caps one firm's credit, and gives pending amendments their own budget.
+On 17 machines of 8 vCPUs again, do gateways still starve, and how many first responses are late? Only separate machines answer that, since this load saturates one machine of 32 cores.
+
+### Setup
+
+The method is the same, on 17 new machines, which are Zen 5. So the processor differs from that of the runs above, as well as the build. The matchers got five machines without steal time in the probe, and kept them.
+There were four runs, in this order: overload 3 and power loss 3 on dfcf6a25, then overloads 4 and 5 on 418a72f0. Overload 5 was added to see whether the result of overload 4 repeats.
+dfcf6a25 was later rebased as cf0172f7. 418a72f0 also counts refused replaces in the capacity that the firms share, and keeps the deferred records' window small in an overload.
+
+**No run lost an order, executed one twice or had a wrong OrdStatus,** and the digests of the fills agreed. Late first responses were the only violation. Each generator's lag had a p99 of at most 11 ms.
+
+### The overload at 660,000/s
+
+**No gateway starves for the rest of the overload any more, but some fall behind for 5 to 15 s, and their responses are late.**
+
+| measure | target | run 3, dfcf6a25 | run 4, 418a72f0 | run 5, 418a72f0 |
+| --- | --- | --- | --- | --- |
+| Definitive answers in that minute, % of the capacity | 70 | 166 | 154 | 159 |
+| First responses after more than 2 s | 0 | 1,025, at one gateway | 476,480, at five | 226,741, at five |
+| The longest wait for an outcome, s | | 2.3 | 9.2 | 7.2 |
+| The slowest gateway's definitive answers over 5 s, a second; runs 1 and 2 had 515 and 1,289 | | 17,600 | 7,800 | 4,600 |
+| The slowest gateway's reads over 5 s, a second | Its load | 51,000 | 37,000 | 51,000 |
+| A gateway's most uncommitted records, MB | | 1 | 4 | 16 |
+| A gateway's most buffers, MB of 262 | | 59 | 146 | 152 |
+| The light firms' refused requests, of 120,000 | 0 | 0 | 3 | 586 |
+| Their first responses after more than 2 s | 0 | 0 | 297 | 296 |
+| Their worst wait, s | 2 | 0.6 | 3.8 | 6.7 |
+| The five lightest other firms' refused requests, % | | 0.5 | 12 | 14 |
+| From the end of the overload to the last refusal, s | 2 | 0.1 | 0.2 | 0.2 |
+| The leader's match thread in that minute, % busy | | 100 | 92 | 79 |
+| The killed matcher's return, s | | 92 | 77 | 48 |
+| Steal time of the worst matcher in that minute, % | | 1 | 6 | 2 |
+| The same of each gateway with over 5% | | 20, 10 | 28, 21, 21 | 15, 7 |
+
+- Gateways with 15% of steal time or more had all late responses of run 3, 89% of run 4's and 83% of run 5's. The others were at gateways with at most 2%.
+- In runs 3 and 4, no outcome took over 2 s after the first 15 s of the overload. For the first 4 s of run 4 the shares were unequal: one gateway had 45,000 to 55,000 definitive answers a second and refused nothing,
+  while two others, with little steal time, had about 12,500 in their worst seconds. Their commits took 60 ms instead of 13 to 26. The shares were equal after 6 s. That suggests that the windows converge too slowly, which no experiment has confirmed.
+- Run 5 had such a period from 5 to 15 s into the overload, and a second one from 5 s before the kill to 5 s after it. In the second, the leader's match thread was only 49 to 64% busy,
+  while at least two followers had no headroom and lagged. So the leader may have slowed down for its followers, which is not traced.
+- Both runs of 418a72f0 are worse than the one of dfcf6a25. These runs cannot tell whether the build is the cause: steal time and the leader's machine differed too, and runs 1 and 2 of one build differed by a factor of 4.5.
+
+### The power loss
+
+This is one run of dfcf6a25, on the volume of 8 GiB. **418a72f0 was not measured.** The matchers started again after 4.7 s.
+
+| measure | target | run 3 |
+| --- | --- | --- |
+| The outage, s | | 15 |
+| From its end to the last refusal, s | Half of the outage | 83, which was 2 s before the load ended |
+| First responses after more than 2 s | 0 | 3,395, at eleven gateways |
+| Of those, the light firms' | 0 | 424 |
+| The longest wait for an outcome, s | | 16 |
+| The light firms' refused requests from 10 s after the outage on | 0 | 5,652 |
+| The leader's match thread afterwards, µs for a request | | 3.6 to 10.3 |
+| The highest eviction level | | 8 |
+| Steal time of the worst matcher and gateway, % | | 2, 21 |
+
+- **No gateway starved.** Each gave 8,900 to 11,900 definitive answers a second while it drained at most 35 MB of records. But the outage was shorter than in runs 1 and 2, so the backlog was smaller.
+- The refusals stopped 11 s after the outage. They returned 3 s later for 25 s, mostly at eviction level 8, and again while the used disk budget rose from 70 to 84%.
+- The checker keeps three examples from each generator, which had waited for 2.0 to 3.0 s. None is from the outage or the 30 s after it.
+  At three gateways, with about 640 late responses, they are cancels from a period of 4 s in which the leader committed few entries although it had headroom. The examined ones name a refused replace, as in run 1.
+  At the others, with about 2,750, they are status requests of the final audit, right after the load. The earlier runs had no such example. Neither cause is traced.
