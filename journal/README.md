@@ -115,7 +115,9 @@ Runs and profiles, the worse ones included.
 - [Market data: measurements](measurements/market-data.md)
 - [The matchers' rate without gateways](measurements/matcher-rate.md)
 - [The steady order path](measurements/order-path.md)
+- [The overload and the power loss after the fix of bug 312](measurements/overload-after-bug-312.md)
 - [19,713 new seeds of release 0.4.0](measurements/seeds-of-0.4.0.md)
+- [1,737 new seeds of release 0.5.0](measurements/seeds-of-0.5.0.md)
 - [What limits a failover on separate machines](measurements/separate-machines.md)
 - [The main job until a disk budget of 16 GB restricts firms](measurements/storage-limit.md)
 - [TLS under load](measurements/tls.md)
@@ -149,6 +151,7 @@ Models' reviews of designs, proofs and changed tests.
 - [Changed tests of ClOrdIDs, held cancels and pending notices](reviews/clordid-test-changes.md)
 - [Design review](reviews/design-review.md)
 - [Changed tests: compressed segments](reviews/disk-test-changes.md)
+- [Contradictions and stated limits that remain in 0.5.0](reviews/documents-and-limits-of-0.5.0.md)
 - [Review of the failover rules](reviews/failover-review.md)
 - [Fsync jitter no longer delays reads and unsynced writes](reviews/jitter-test-change.md)
 - [Tests that changed with the Logon rules](reviews/logon-test-changes.md)
@@ -168,6 +171,7 @@ Models' reviews of designs, proofs and changed tests.
 - [Changed tests of the storage budgets](reviews/storage-test-changes.md)
 - [Reviews of changed tests and of proofs](reviews/test-change-reviews.md)
 - [Test changes for trades and scheduled auctions](reviews/trades-test-changes.md)
+- [Review: the checks of 0.4.0 that were wider than their reason](reviews/wide-checks-of-0.4.0.md)
 
 ## Bugs
 
@@ -315,7 +319,7 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 141: 141=Y and a retention of 0 dropped unread fills](bugs/bug-141-reset-waives-unread-fills.md)
 - [Bug 142: Engines discarded fills with an old SendingTime](bugs/bug-142-old-sending-time-loses-fills.md)
 - [Bug 143: A Reject overtook a delayed ResendRequest](bugs/bug-143-reject-overtakes-resend-request.md)
-- [Bug 144: A resend never ends if version 4 reclaimed a renumbered reject](bugs/bug-144-resend-of-reclaimed-reject-never-ends.md)
+- [Bug 144: A resend never ended if version 4 had reclaimed a renumbered reject](bugs/bug-144-resend-of-reclaimed-reject-never-ends.md)
 - [Bug 145: a request restores other history records if it waits for the disk](bugs/bug-145-history-wait-diverges.md)
 - [Bug 146: a replay writes reports faster than they are compressed](bugs/bug-146-replay-outruns-compression.md)
 - [Bug 147: one session's valid orders made an uncross quadratic](bugs/bug-147-repeated-auction-pricing.md)
@@ -406,12 +410,31 @@ One bug each: its symptom, cause, fix and test.
 - [Bug 298: A gateway that restarted on a full disk reordered held cancels](bugs/bug-298-full-disk-restart-reorders-held-cancels.md)
 - [Bug 299: `force-recovery` repeats IDs if two clocks are behind (open)](bugs/bug-299-recovery-with-two-late-clocks.md)
 - [Bug 306: after 141=Y, a broker with a fast clock lost a fill with its Reject](bugs/bug-306-reset-time-from-brokers-clock.md)
-- [Bug 307: an order at a cut-off gateway gets no outcome after a reset](bugs/bug-307-cut-off-gateway-refuses-before-reset.md)
-- [Bug 308: `export` exits with 0 for a date whose later close a restore has lost](bugs/bug-308-export-of-lost-close.md)
+- [Bug 307: an order at a cut-off gateway got no outcome after a reset](bugs/bug-307-cut-off-gateway-refuses-before-reset.md)
+- [Bug 308: `export` exited with 0 for a date whose later close a restore had lost](bugs/bug-308-export-of-lost-close.md)
 - [Bug 309: a gap-filled cancel executed after a later reset](bugs/bug-309-gap-filled-cancel-after-later-reset.md)
 - [Bug 310: the checker linked a repeated reject to a request of a later numbering](bugs/bug-310-checker-confuses-identical-rejects.md)
-- [Bug 311: a slow election during an overload can cause pending notices](bugs/bug-311-notices-after-slow-election-in-overload.md)
-- [Bug 312: in an overload at the venue's size, gateways almost stop reading](bugs/bug-312-gateway-stops-reading-in-overload.md)
+- [Bug 311: a new leader took light firms for heavy ones in an overload](bugs/bug-311-notices-after-slow-election-in-overload.md)
+- [Bug 312: in an overload at the venue's size, gateways almost stopped reading](bugs/bug-312-gateway-stops-reading-in-overload.md)
+- [Bug 313: one firm's flood of replaces got the light firms of other gateways refused](bugs/bug-313-flood-sheds-light-firms-elsewhere.md)
+- [Bug 314: a fill lacked its pending status while the gateway's buffers were exhausted](bugs/bug-314-pending-status-lost-at-buffer-budget.md)
+- [Bug 315: `history overloads` listed one overload as several](bugs/bug-315-one-overload-listed-as-several.md)
+- [Bug 320: Failed Logons after a scheduled reset locked out a broker that sent 789=1](bugs/bug-320-failed-logons-lock-out-a-broker-with-789.md)
+- [Bug 321: A resent cancel gets "Unknown order" while its replace's refusal is unreachable](bugs/bug-321-resent-cancel-through-unreachable-refusal.md)
+- [Bug 322: A gap-filled cancel executed after a later scheduled reset](bugs/bug-322-gap-filled-cancel-after-scheduled-reset.md)
+- [Bug 323: A slow engine with over 120 s of backlog never caught up](bugs/bug-323-slow-engine-never-catches-up.md)
+- [Bug 330: a promotion did not notice a spare node that ran with other settings](bugs/bug-330-promotion-misses-settings-of-spare-node.md)
+- [Bug 331: `export` wrote a refused order's small quantity with an exponent](bugs/bug-331-export-writes-exponent.md)
+- [Bug 332: `can-stop` with a revoked key said that there is no leader](bugs/bug-332-can-stop-with-revoked-key.md)
+- [Bug 333: a learner does not recognize a forced recovery of release 0.4.0 (open)](bugs/bug-333-learner-misses-recovery-of-0.4.0.md)
+- [Bug 334: the repeat of a promotion that already served advised to discard it](bugs/bug-334-repeated-promotion-advises-to-discard.md)
+- [Bug 340: the quorum's throttle could not pace below ten full entries a second](bugs/bug-340-throttle-has-a-floor.md)
+- [Bug 341: a deposed leader that resumed from a pause made a stale feed current](bugs/bug-341-resumed-leader-confirms-learner.md)
+- [Bug 342: a saturated leader stays beside followers that are twice as fast](bugs/bug-342-saturated-slow-leader-stays.md)
+- [Bug 343: the quorum's throttle took a follower's pause for its rate](bugs/bug-343-throttle-measures-a-pause.md)
+- [Bug 350: the checker refilled an iceberg within an uncross](bugs/bug-350-checker-refills-within-an-uncross.md)
+- [Bug 351: the checker did not know that a close waits for an uncross](bugs/bug-351-checker-ignores-deferred-close.md)
+- [Bug 352: a steady reader of the binary feed is still disconnected as slow](bugs/bug-352-steady-feed-reader-still-disconnected.md)
 - [A second backup dropped the intact blocks behind lost ones](bugs/bug-archive-copy-drops-intact-blocks.md)
 - [The archive of a day that compressed badly filled every matcher's disk](bugs/bug-archive-fills-disks.md)
 - [The archive lacked the numbers of a gateway that returned after the close](bugs/bug-archive-lacks-late-records.md)

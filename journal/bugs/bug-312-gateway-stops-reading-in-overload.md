@@ -53,6 +53,18 @@ That machine was slower than the one with this capacity.
 | Equal growth by a factor keeps a window of 32 small for ever | Each round adds 4 while a light firm or a record is overdue. 16 raised a cancel's p99 from under 400 to 487 ms. | `AdmissionWindowTest` |
 | A second of the cluster's bytes was many seconds of a starved gateway's. A light firm beside a flood was refused for 12 s, which the first fix had caused | At most two seconds of the gateway's own | Only on real processes, in one run. The cap alone did not help there. |
 
+5aa138dc has all of these. On another machine, it ran the same benchmark alternately with 0.4.0, at up to 0.2% of steal time. No run had a late first response or another violation.
+
+| | 0.4.0, 1.5 times | 5aa138dc | 0.4.0, 3 times | 5aa138dc |
+| --- | --- | --- | --- | --- |
+| The longest wait for an outcome, s | 1.6, 1.7, 2.0 | 3.7, 5.5, 2.3 | 1.8, 2.6, 1.7 | 1.6, 3.9, 4.0 |
+| The light firms' refusals | 147, 51, 1,171 | 0, 0, 0 | 5,451, 6,279, 2,884 | 1,713, 3,977, 4,124 |
+| Their p99, s | 0.9, 0.9, 1.7 | 0.5, 0.7, 0.3 | 1.5, 2.1, 1.4 | 0.7, 1.1, 1.6 |
+| Accepted, % of the capacity | 95, 105, 91 | 89, 76, 116 | 93, 127, 115 | 118, 104, 105 |
+| Elections, of which the kill is one; the second is untraced | 1, 1, 1 | 2, 2, 2 | 1, 1, 1 | 1, 1, 1 |
+
+Before each, 12 s at 150,000 requests/s had a p50 of 2.5 to 3.0 ms and a p99 of 7.0 to 8.9, against 2.7 to 3.1 and 8.1 to 10.5 with 0.4.0.
+
 See also [bug 313](bug-313-flood-sheds-light-firms-elsewhere.md).
 
 **Open:** A held cancel's outcome takes about twice as long as in 0.4.0, because records no longer precede all requests. Light firms still get refusals and late outcomes, for which `OverloadOnsetScenarioTest` has the expected failure.

@@ -281,7 +281,7 @@ public final class GatewayNode implements Agent {
             environment.requestWakeUp(nowNs + POLL_INTERVAL_NS);
         }
         incidents.pollClient(nowNs);
-        shedding.pollTimer(nowNs);
+        shedding.pollTimer(scheduler.hasOverloadBacklog(), nowNs);
         historyReplicator.pollTimer(nowNs);
         publishState(nowNs);
         finishShutdownIfDue(nowNs);

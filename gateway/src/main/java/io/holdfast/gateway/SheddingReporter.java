@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class SheddingReporter {
     private static final long INTERVAL_NS = 250_000_000L;
 
-    /** A period ends with this long a time without a reject. */
+    /** A period ends with this long a time without a reject or a backlog. */
     private static final long END_TIMEOUT_NS = 2_000_000_000L;
 
     private static final int MAX_NOTE_FIRM_COUNT = 3;
@@ -39,6 +39,7 @@ final class SheddingReporter {
     private long startNs;
     private long startEpochNs;
     private long lastRejectNs;
+    private long lastOverloadNs;
 
     SheddingReporter(Clock clock, History history, SessionDirectory directory, GatewayMetrics metrics) {
         this.clock = clock;
@@ -58,12 +59,16 @@ final class SheddingReporter {
                         .collect(Collectors.joining(", ")));
     }
 
-    void pollTimer(long nowNs) {
+    /** {@code hasBacklog} continues a period, because a flood that is read slowly gets its rejects in bursts. */
+    void pollTimer(boolean hasBacklog, long nowNs) {
         long rejectCount = metrics.shedRequests.getValue();
         boolean hasRejected = rejectCount != reportedCount;
         if (hasRejected) {
             reportedCount = rejectCount;
             lastRejectNs = nowNs;
+        }
+        if (hasRejected || hasBacklog) {
+            lastOverloadNs = nowNs;
         }
         if (hasRejected && countsByFirm.isEmpty()) {
             startNs = nowNs;
@@ -81,7 +86,7 @@ final class SheddingReporter {
             }
             metrics.addShedRequests(firm, count);
         });
-        if (!countsByFirm.isEmpty() && nowNs - lastRejectNs >= END_TIMEOUT_NS) {
+        if (!countsByFirm.isEmpty() && nowNs - lastOverloadNs >= END_TIMEOUT_NS) {
             endPeriod();
         }
         metrics.shedding.setValue(countsByFirm.isEmpty() ? 0 : 1);

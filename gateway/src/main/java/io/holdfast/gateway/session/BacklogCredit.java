@@ -100,6 +100,10 @@ final class BacklogCredit {
                 && firm.recordBytes.estimateBytes(records.getTransmitPosition()) > limitBytes;
     }
 
+    boolean hasRecentDenial() {
+        return firmSaturation.hasRecentDenial() || totalSaturation.hasRecentDenial();
+    }
+
     /** Returns the end of the record stream at the end of the last outage. */
     long getOutageEndPosition() {
         return outageEndPosition;

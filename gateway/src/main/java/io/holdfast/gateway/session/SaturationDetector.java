@@ -24,6 +24,10 @@ final class SaturationDetector {
         hasDeniedCredit = false;
     }
 
+    boolean hasRecentDenial() {
+        return deniedIntervalCount > 0;
+    }
+
     boolean isSaturated() {
         return deniedIntervalCount >= INTERVALS_PER_SECOND;
     }

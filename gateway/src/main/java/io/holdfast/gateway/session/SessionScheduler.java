@@ -112,6 +112,11 @@ public final class SessionScheduler {
         return !overdueSessions.isEmpty();
     }
 
+    /** Tells whether requests wait for an overload, unread or untransmitted. */
+    public boolean hasOverloadBacklog() {
+        return factory.getCredit().hasRecentDenial() || shedding.hasLongWait();
+    }
+
     public boolean hasSessions() {
         return !sessions.isEmpty();
     }

@@ -55,6 +55,7 @@ final class SheddingPolicy {
     private long urgentWaitNs;
     private long cancelRunWaitNs;
     private boolean isLightFirmOverdue;
+    private boolean hasLongWait;
 
     /** The untransmitted bytes of an average waiting firm, as of the current scan. */
     private long meanFirmBytes;
@@ -87,6 +88,11 @@ final class SheddingPolicy {
         return !excessSessions.isEmpty() || (scheduler.hasBacklog() && client.getCommittingNs() > 0);
     }
 
+    /** Tells whether a request has waited so long under a committing leader that its reject is likely. */
+    boolean hasLongWait() {
+        return hasLongWait && client.getCommittingNs() > 0;
+    }
+
     void shedRequests() {
         long nowNs = clock.getNowNs();
         if (!excessSessions.isEmpty() && nowNs >= excessDueNs) {
@@ -104,6 +110,7 @@ final class SheddingPolicy {
             cancelRunWaitNs = Math.clamp(urgentWaitNs / 2, MIN_CANCEL_RUN_WAIT_NS, MAX_CANCEL_RUN_WAIT_NS);
             urgentWaitNs = 0;
             isLightFirmOverdue = false;
+            hasLongWait = false;
             measureQueues();
             for (FirmQueue firm : scheduler.getWaitingFirms()) {
                 scanFirm(firm, nowNs);
@@ -161,6 +168,7 @@ final class SheddingPolicy {
         if (waitNs < TransmitScheduler.OVERDUE_NS) {
             return 0;
         }
+        hasLongWait |= waitNs >= Deadlines.MIN_LEADER_WAIT_NS;
         if (!canShedEarly(session, nowNs)) {
             return waitNs;
         }
